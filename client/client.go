@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -135,5 +134,5 @@ func (c *Client) ShardCount() int {
 // ShardIndex returns the shard that owns key. Shard i of N owns the slots in
 // [i*16384/N, (i+1)*16384/N).
 func (c *Client) ShardIndex(key string) int {
-	return hashslot.FindShard(hashslot.Compute([]byte(key)), len(c.shards))
+	return c.cluster.GetSlots().GetKeyOwner(key)
 }

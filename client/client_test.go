@@ -148,14 +148,14 @@ func TestWriteRepeatsItsRequestID(t *testing.T) {
 	})
 }
 
-func TestShardIndexAgreesWithValkeyGo(t *testing.T) {
+func TestKeyOwnerAgreesWithValkeyGo(t *testing.T) {
 	for _, shardCount := range []int{1, 3, 64, 1000} {
-		client := &Client{shards: make([]*shard, shardCount)}
+		slots := hashslot.NewEvenMap(shardCount)
 		for index := range 50_000 {
 			key := "a:{" + strconv.Itoa(index) + "}:1"
 			command := valkey.Completed{}.SetSlot(key)
-			if actual, expected := client.ShardIndex(key), hashslot.FindShard(int(command.Slot()), shardCount); actual != expected {
-				t.Fatalf("ShardIndex(%q) with shard_count=%d = %d, expected %d", key, shardCount, actual, expected)
+			if actual, expected := slots.GetKeyOwner(key), slots.GetOwner(int(command.Slot())); actual != expected {
+				t.Fatalf("GetKeyOwner(%q) with shard_count=%d = %d, expected %d", key, shardCount, actual, expected)
 			}
 		}
 	}

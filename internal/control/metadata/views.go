@@ -39,7 +39,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(topolog
 func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onChange func(*topology.Routes)) {
 	current := cmp.Or(lastKnown, &topology.Routes{})
 	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
-		next := &topology.Routes{Shards: slices.Clone(current.Shards)}
+		next := current.Clone()
 		if index := slices.IndexFunc(changes.entries, s.isClusterRecord); index >= 0 {
 			var cluster clusterRecord
 			if err := decode(changes.entries[index], &cluster); err != nil {

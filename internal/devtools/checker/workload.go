@@ -75,7 +75,7 @@ func newWorkload(options Options) *workload {
 		isDeclined:         map[int]bool{},
 		isIncrementUnknown: map[int]bool{},
 	}
-	for w.Prefix == "" || hashslot.FindShard(hashslot.Compute([]byte(w.Prefix)), options.ShardCount) != options.Shard {
+	for slots := hashslot.NewEvenMap(options.ShardCount); w.Prefix == "" || slots.GetKeyOwner(w.Prefix) != options.Shard; {
 		w.Prefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
 	}
 	w.Memo = make([]byte, options.MemoSize)

@@ -1,21 +1,11 @@
 // Package hashslot maps keys to the slots of the Redis Cluster protocol, and
-// slots to shards, which own equal ranges of them.
+// slots to the shards that own them.
 package hashslot
 
 import "bytes"
 
 // Count is the number of slots.
 const Count = 16384
-
-// GetRange returns the first and the last slot of shard in a cluster of shardCount shards.
-func GetRange(shard, shardCount int) (first, last int) {
-	return shard * Count / shardCount, (shard+1)*Count/shardCount - 1
-}
-
-// FindShard returns the shard that owns slot in a cluster of shardCount shards.
-func FindShard(slot, shardCount int) int {
-	return ((slot+1)*shardCount - 1) / Count
-}
 
 // Compute returns the hash slot of key: the CRC-16/XMODEM of its hash tag, or of
 // the whole key if it has none, modulo Count.

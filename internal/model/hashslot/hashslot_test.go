@@ -1,6 +1,9 @@
 package hashslot
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestCompute(t *testing.T) {
 	// 12739 is the CRC-16/XMODEM check value.
@@ -17,22 +20,27 @@ func TestCompute(t *testing.T) {
 	}
 }
 
-func TestRangesAgreeWithFindShard(t *testing.T) {
+// Stored clusters rely on these boundaries.
+func TestEvenMapGivesEachShardOneRange(t *testing.T) {
 	for _, shardCount := range []int{1, 2, 3, 7, 64, 255, Count} {
-		slot := 0
+		slots := NewEvenMap(shardCount)
 		for shard := range shardCount {
-			first, last := GetRange(shard, shardCount)
-			if first != slot {
-				t.Fatalf("shard_count=%d: shard=%d starts at slot=%d; expected %d", shardCount, shard, first, slot)
+			expected := Range{shard * Count / shardCount, (shard+1)*Count/shardCount - 1}
+			if actual := slots.ListRanges(shard); !slices.Equal(actual, []Range{expected}) {
+				t.Fatalf("shard_count=%d: shard=%d has ranges=%v; expected %v", shardCount, shard, actual, expected)
 			}
-			for ; slot <= last; slot++ {
-				if actual := FindShard(slot, shardCount); actual != shard {
-					t.Fatalf("FindShard(%d, %d) = %d; expected %d", slot, shardCount, actual, shard)
+			for slot := expected.First; slot <= expected.Last; slot++ {
+				if actual := slots.GetOwner(slot); actual != shard {
+					t.Fatalf("shard_count=%d: slot=%d has owner=%d; expected %d", shardCount, slot, actual, shard)
 				}
 			}
 		}
-		if slot != Count {
-			t.Errorf("shard_count=%d: the shards own %d slots", shardCount, slot)
-		}
+	}
+}
+
+func TestMapListsSeveralRangesOfOneShard(t *testing.T) {
+	slots := NewMap(2, func(slot int) int { return slot / 6000 % 2 })
+	if actual, expected := slots.ListRanges(0), []Range{{0, 5999}, {12000, Count - 1}}; !slices.Equal(actual, expected) {
+		t.Errorf("ranges=%v; expected %v", actual, expected)
 	}
 }

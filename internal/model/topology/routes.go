@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,12 +14,12 @@ import (
 type Routes struct {
 	// Shards is indexed by shard.
 	Shards []ShardRoute
+	// Slots is nil if there are no Shards.
+	Slots *hashslot.Map
 }
 
 // ShardRoute says which nodes serve one shard.
 type ShardRoute struct {
-	// FirstSlot and LastSlot are both owned by the shard.
-	FirstSlot, LastSlot int
 	// Primary is the ID of the primary published in Epoch, or empty if none is.
 	Epoch   gtid.Epoch
 	Primary string
@@ -32,11 +34,44 @@ type ShardRoute struct {
 // NewRoutes returns routes with the slots split evenly over shardCount shards
 // that have no members yet.
 func NewRoutes(shardCount int) *Routes {
-	routes := &Routes{Shards: make([]ShardRoute, shardCount)}
-	for shard := range routes.Shards {
-		routes.Shards[shard].FirstSlot, routes.Shards[shard].LastSlot = hashslot.GetRange(shard, shardCount)
+	return &Routes{make([]ShardRoute, shardCount), hashslot.NewEvenMap(shardCount)}
+}
+
+// Clone returns a copy whose elements of Shards may be replaced.
+func (r *Routes) Clone() *Routes { return &Routes{slices.Clone(r.Shards), r.Slots} }
+
+// storedRoutes is the form of Routes in a node's cache file, which has one range of slots for each shard.
+type storedRoutes struct{ Shards []storedShardRoute }
+
+type storedShardRoute struct {
+	FirstSlot, LastSlot int
+	ShardRoute
+}
+
+// MarshalJSON implements json.Marshaler.
+func (r *Routes) MarshalJSON() ([]byte, error) {
+	var stored storedRoutes
+	for shard, route := range r.Shards {
+		ranges := r.Slots.ListRanges(shard)
+		if len(ranges) != 1 {
+			return nil, fmt.Errorf("shard=%d has slot ranges=%v, and the stored form holds exactly one", shard, ranges)
+		}
+		stored.Shards = append(stored.Shards, storedShardRoute{ranges[0].First, ranges[0].Last, route})
 	}
-	return routes
+	return json.Marshal(stored)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *Routes) UnmarshalJSON(encoded []byte) error {
+	var stored storedRoutes
+	if err := json.Unmarshal(encoded, &stored); err != nil || len(stored.Shards) == 0 {
+		return err
+	}
+	*r = *NewRoutes(len(stored.Shards))
+	for shard, route := range stored.Shards {
+		r.Shards[shard] = route.ShardRoute
+	}
+	return nil
 }
 
 // SetPrimary records that the node with the given ID was published in epoch.

@@ -72,7 +72,7 @@ func (t *Table) Swap(stored *topology.Routes) (previous *topology.Routes) {
 }
 
 func (t *Table) mergeLocked() {
-	merged := &topology.Routes{Shards: slices.Clone(t.stored.Shards)}
+	merged := t.stored.Clone()
 	for index := range merged.Shards {
 		if remote := t.shards[index]; remote != nil && remote.route.Epoch > merged.Shards[index].Epoch {
 			merged.Shards[index].SetPrimary(remote.route.Epoch, remote.route.Primary)

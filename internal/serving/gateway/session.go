@@ -7,7 +7,6 @@ import (
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/handshake"
@@ -129,10 +128,10 @@ func (s *session) addWatch(addsKeys bool) {
 }
 
 func (s *session) findShard() int {
-	if s.call.Slot() == command.NoSlot {
+	if s.call.Slot() == command.NoSlot || s.shardCount == 0 {
 		return s.homeShard
 	}
-	return hashslot.FindShard(s.call.Slot(), max(s.shardCount, 1))
+	return s.gateway.Cluster.GetSlots().GetOwner(s.call.Slot())
 }
 
 // addCall completes an operation with the prepared call.

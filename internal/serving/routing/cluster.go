@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/hedge"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // Cluster follows the primaries and members of all shards. It is safe for concurrent use.
@@ -30,7 +31,8 @@ type Cluster struct {
 	cancel       context.CancelFunc
 	// discoveries is indexed by shard. Each starts on first use.
 	discoveries []func() *discovery
-	shardCount  atomic.Int32
+	// slots is nil until Connect has succeeded.
+	slots atomic.Pointer[hashslot.Map]
 	// authenticatingNode is the hedge.Policy.Preferred of Authenticate.
 	authenticatingNode atomic.Int32
 }
@@ -49,11 +51,12 @@ func (c *Cluster) Connect(ctx context.Context) error {
 		return fmt.Errorf("connect: %w", err)
 	}
 	c.firstMembers = first.members
-	for index := range first.shardCount {
-		shard := NewShard(c.dialer, index, first.shardCount)
+	slots := hashslot.NewEvenMap(first.shardCount)
+	for index := range slots.ShardCount() {
+		shard := NewShard(c.dialer, index, slots)
 		c.discoveries = append(c.discoveries, sync.OnceValue(func() *discovery { return startDiscovery(c, shard) }))
 	}
-	c.shardCount.Store(int32(first.shardCount))
+	c.slots.Store(slots)
 	return nil
 }
 
@@ -61,7 +64,15 @@ func (c *Cluster) Connect(ctx context.Context) error {
 func (c *Cluster) Close() { c.cancel() }
 
 // ShardCount returns the number of shards, or 0 until Connect has succeeded.
-func (c *Cluster) ShardCount() int { return int(c.shardCount.Load()) }
+func (c *Cluster) ShardCount() int {
+	if slots := c.GetSlots(); slots != nil {
+		return slots.ShardCount()
+	}
+	return 0
+}
+
+// GetSlots returns the owners of the slots, or nil until Connect has succeeded.
+func (c *Cluster) GetSlots() *hashslot.Map { return c.slots.Load() }
 
 // GetID returns the cluster_id of the nodes. Call it once Connect has succeeded.
 func (c *Cluster) GetID() string { return *c.dialer.clusterID.Load() }

@@ -32,13 +32,14 @@ type route struct {
 
 // Shard holds what is known about the voters of one shard. It is safe for concurrent use.
 type Shard struct {
-	dialer            *Dialer
-	index, shardCount int
-	route             atomic.Pointer[route]
-	refreshRequests   wakeup.Signal
-	fence             fence
-	leaseFloor        leaseFloor
-	sessions          sessionPool
+	dialer          *Dialer
+	index           int
+	slots           *hashslot.Map
+	route           atomic.Pointer[route]
+	refreshRequests wakeup.Signal
+	fence           fence
+	leaseFloor      leaseFloor
+	sessions        sessionPool
 	// blockedWriters maps each user of a canceled write to its last Identity. Only a node knows which of them may write.
 	blockedWriters sync.Map
 
@@ -49,8 +50,8 @@ type Shard struct {
 }
 
 // NewShard returns a Shard without a primary.
-func NewShard(dialer *Dialer, shardIndex, shardCount int) *Shard {
-	s := &Shard{dialer: dialer, index: shardIndex, shardCount: shardCount, refreshRequests: wakeup.New()}
+func NewShard(dialer *Dialer, shardIndex int, slots *hashslot.Map) *Shard {
+	s := &Shard{dialer: dialer, index: shardIndex, slots: slots, refreshRequests: wakeup.New()}
 	s.fence.index = 1 + rand.N(math.MaxUint16)
 	s.route.Store(&route{replaced: make(chan struct{}), endLeadership: func() {}})
 	return s
@@ -141,7 +142,7 @@ func (s *Shard) RequestRefresh() { s.refreshRequests.Notify() }
 // FindKey returns some key of the shard.
 func (s *Shard) FindKey() string {
 	for number := 0; ; number++ {
-		if key := strconv.Itoa(number); hashslot.FindShard(hashslot.Compute([]byte(key)), s.shardCount) == s.index {
+		if key := strconv.Itoa(number); s.slots.GetKeyOwner(key) == s.index {
 			return key
 		}
 	}

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/cascade/internal/model/hashslot"
 )
 
 func TestRouteLeavesCandidateThatDoesNotWin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shard := NewShard(nil, 0, 1)
+		shard := NewShard(nil, 0, hashslot.NewEvenMap(1))
 		expectPrimary := func(step, expected string) {
 			t.Helper()
 			if actual := shard.GetPrimary(); actual != expected {

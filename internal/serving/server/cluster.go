@@ -62,14 +62,20 @@ func runCluster(c *connection, operands [][]byte) {
 }
 
 func (t *topologyView) writeClusterSlots(replies *resp.Writer, shards []shardView) {
-	replies.WriteArray(len(shards))
+	rangeCount := 0
 	for _, shard := range shards {
-		replies.WriteArray(2 + len(shard.members))
-		writeValues(replies, int64(shard.FirstSlot), int64(shard.LastSlot))
-		for _, node := range shard.members {
-			host, port := splitAddress(node)
-			replies.WriteArray(3)
-			writeValues(replies, host, port, formatNodeID(node.ID))
+		rangeCount += len(shard.ranges)
+	}
+	replies.WriteArray(rangeCount)
+	for _, shard := range shards {
+		for _, slots := range shard.ranges {
+			replies.WriteArray(2 + len(shard.members))
+			writeValues(replies, int64(slots.First), int64(slots.Last))
+			for _, node := range shard.members {
+				host, port := splitAddress(node)
+				replies.WriteArray(3)
+				writeValues(replies, host, port, formatNodeID(node.ID))
+			}
 		}
 	}
 }
@@ -79,8 +85,11 @@ func (t *topologyView) writeClusterShards(replies *resp.Writer, shards []shardVi
 	for _, shard := range shards {
 		replies.WriteMap(2)
 		writeValues(replies, "slots")
-		replies.WriteArray(2)
-		writeValues(replies, int64(shard.FirstSlot), int64(shard.LastSlot), "nodes")
+		replies.WriteArray(2 * len(shard.ranges))
+		for _, slots := range shard.ranges {
+			writeValues(replies, int64(slots.First), int64(slots.Last))
+		}
+		writeValues(replies, "nodes")
 		replies.WriteArray(len(shard.members))
 		for _, node := range shard.members {
 			host, port := splitAddress(node)
@@ -105,7 +114,10 @@ func (t *topologyView) writeClusterNodes(replies *resp.Writer, shards []shardVie
 				flags = "myself," + flags
 			}
 			if node.ID == shard.Primary {
-				primaryID, slots = "-", fmt.Sprintf(" %d-%d", shard.FirstSlot, shard.LastSlot)
+				primaryID = "-"
+				for _, owned := range shard.ranges {
+					slots += fmt.Sprintf(" %d-%d", owned.First, owned.Last)
+				}
 			}
 			host, port := splitAddress(node)
 			fmt.Fprintf(&text, "%s %s:%d@0 %s %s 0 0 %d connected%s\n",
@@ -121,7 +133,9 @@ func (t *topologyView) writeClusterInfo(replies *resp.Writer, shards []shardView
 	state, slotCount, nodeCount, epoch := "fail", 0, 0, gtid.Epoch(0)
 	for _, shard := range shards {
 		state, epoch = "ok", max(epoch, shard.Epoch)
-		slotCount += shard.LastSlot - shard.FirstSlot + 1
+		for _, slots := range shard.ranges {
+			slotCount += slots.Last - slots.First + 1
+		}
 		nodeCount += len(shard.members)
 	}
 	replies.WriteBulkString(formatLines("cluster_state", state, "cluster_slots_assigned", slotCount,

@@ -112,7 +112,7 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 
 func (f *forwarder) getShardLocked() *routing.Shard {
 	if f.shard == nil {
-		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, len(f.options.Routes().Shards))
+		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, f.options.Routes().Slots)
 		go f.followPrimary(f.publishPrimary())
 	}
 	return f.shard

@@ -9,7 +9,6 @@ import (
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -112,7 +111,7 @@ func (r *router) redirectQueuedCall() {
 	if call.IsWrite() && r.session.role != config.RoleReadWrite {
 		return
 	}
-	isOwnShard := hashslot.FindShard(call.Slot(), len(routes.Shards)) == r.server.options.Shard
+	isOwnShard := routes.Slots.GetOwner(call.Slot()) == r.server.options.Shard
 	if isOwnShard && (r.getProgress().LeaderEpoch != 0 || r.getProgress().PrimaryLost || r.session.isReadOnly && !call.IsWrite() || r.mayForwardTransaction()) {
 		return
 	}
@@ -178,7 +177,7 @@ func (r *router) checkSlot(call *command.Call) bool {
 	if slot == command.NoSlot {
 		return true
 	}
-	shard := hashslot.FindShard(slot, len(routes.Shards))
+	shard := routes.Slots.GetOwner(slot)
 	if shard == r.server.options.Shard {
 		return true
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -72,6 +73,7 @@ func (t *topologyView) getOwnAddress() string { return t.findSelf(t.options.Rout
 // shardView is one shard as a client is told about it.
 type shardView struct {
 	topology.ShardRoute
+	ranges []hashslot.Range
 	// members starts with the primary.
 	members []topology.NodeSpec
 }
@@ -109,7 +111,7 @@ func (t *topologyView) listShards(routes *topology.Routes, clientName string, cl
 		route := t.getRoute(routes, shard)
 		if primary, ok := route.FindNode(route.Primary); ok && (connectivity == Connected || primary.ID != t.options.NodeID) {
 			members := append([]topology.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
-			shards = append(shards, shardView{ShardRoute: route, members: members})
+			shards = append(shards, shardView{ShardRoute: route, ranges: routes.Slots.ListRanges(shard), members: members})
 		}
 	}
 	return shards
