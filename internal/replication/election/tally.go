@@ -1,6 +1,6 @@
 // Package election holds the decisions of an election among a shard's voters:
-// when to suspect the primary, who runs, who has won, when a primary steps down,
-// and which incarnations a restarted voter answers for. An Elector reads a View
+// when to suspect the primary, who runs, who has won, and when a primary steps down.
+// An Elector reads a View
 // and returns Actions, which package protocol carries out. Nothing here has I/O, a clock or a goroutine.
 // Comments cite the rules of docs/protocol.md.
 package election

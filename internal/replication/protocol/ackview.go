@@ -94,7 +94,7 @@ func (r *Replica) buildAckSetView(observed []ackset.Voter, classifyMember func(d
 	for _, voter := range observed {
 		add(voter)
 	}
-	for _, mark := range *r.markStore.marks {
+	for _, mark := range *r.incarnation.GetWatermarks() {
 		if peer, _ := r.findPeer(mark.Node); peer.Role == shard.RoleVoter {
 			add(ackset.Voter{Member: durability.Member{ID: peer.ID, Incarnation: mark.Incarnation, Zone: peer.Zone, Region: peer.Region}, State: ackset.StateFailed})
 		}

@@ -30,7 +30,7 @@ func (b *bootstrapper) listMembers(revision int64) (members []durability.Member)
 }
 
 func (r *Replica) advanceBootstrap() {
-	if r.boot.phase != bootDone || r.state.Errant || r.getOrigin() != nil || !r.isVoter() || r.awaitsAddress() {
+	if !r.incarnation.IsBooted() || r.state.Errant || r.getOrigin() != nil || !r.isVoter() || r.awaitsAddress() {
 		return
 	}
 	if r.bootstrapper.introduce.tryAcquire(r.now, resendInterval) {
@@ -50,7 +50,7 @@ func (r *Replica) chooseOrigin() (configuration durability.Configuration, isRead
 	configuration = r.newConfiguration(r.options.ID, introduced)
 	// Voters that hold an earlier history never introduce themselves to a new record (S4).
 	isMajority := 2*len(introduced) > len(r.listVoters())
-	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.now-r.boot.doneAt >= firstElectionWait)
+	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.now-r.incarnation.GetBootTime() >= firstElectionWait)
 	configuration.Primary = ""
 	return configuration, isReady
 }

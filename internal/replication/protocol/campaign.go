@@ -30,7 +30,7 @@ func (r *Replica) handleVote(from string, vote Vote) {
 		// The candidate's own vote is marked only if it wins. The mark of an epoch that
 		// no voter knows could outlive this disk, and would then disprove its replacement (E12).
 		if from != r.options.ID {
-			r.observeMarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
+			r.observeWatermarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (r *Replica) finishLogComparison(c *election.Campaign, owner string, report
 func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
 	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
 		r.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
-		query.verifiedSequence = r.getVerifiedSequence()
+		query.verifiedSequence = r.incarnation.GetVerifiedSequence(r.getIncarnationView())
 		query.isChosenByRecovery = r.log.Last().Epoch.Generation() < r.getOrigin().Epoch.Generation()
 		r.effects.CompareLog(candidate, query)
 	}

@@ -49,7 +49,7 @@ func (r *Replica) HandleAck(id tree.DownstreamID, ack tree.Ack) {
 func (r *Replica) advanceDownstreams() {
 	view := tree.DownstreamView{
 		Peers: r.plan.Peers, PromisedEpoch: r.state.PromisedEpoch, Commit: r.commit,
-		IsActive: r.isActive(), IsVerified: r.isVerified, IsErrant: r.state.Errant, NeedsSnapshot: r.needsSnapshot(),
+		IsActive: r.isActive(), IsVerified: r.verification.IsVerified(), IsErrant: r.state.Errant, NeedsSnapshot: r.needsSnapshot(),
 		IsTruncating: r.truncation != nil, IsCandidate: r.isCampaigning(r.state.PromisedEpoch), IsFollowingLeader: r.upstream.IsFollowingLeader(),
 	}
 	l := r.leadership
@@ -64,7 +64,9 @@ func (r *Replica) advanceDownstreams() {
 		}
 	}
 	admissions := r.downstreams.Review(r.now, &view)
-	r.isChosen = r.isChosen || admissions.HasCopy
+	if admissions.HasCopy {
+		r.verification.RecordChosen()
+	}
 	if l == nil {
 		return
 	}

@@ -5,19 +5,17 @@ import (
 	"example.com/cascade/internal/replication/tree"
 )
 
-// This file keeps two processes with one node's ID from counting as one member (D3). Any process can
-// open streams and send messages, but control messages arrive only at the node's address.
+// This file keeps two processes with one node's ID from counting as one member (D3).
 
 // unconfirmedAddressDetail is the status of a voter that awaitsAddress.
 const unconfirmedAddressDetail = "no message has reached this process at its node's address; check that address, and that no other process runs with this node's id"
 
-// awaitsAddress reports whether this voter may be a clone that runs beside its original. It then neither
-// acknowledges, pre-votes nor introduces itself. A vote needs a request, which confirms the address.
-func (r *Replica) awaitsAddress() bool { return !r.hasAddress && r.isVoter() }
+// awaitsAddress reports whether this voter must stay out, since it may be a clone.
+func (r *Replica) awaitsAddress() bool { return !r.incarnation.HasAddress() && r.isVoter() }
 
 // advanceAddressProbe asks the other voters for a message. Every node answers one that has no origin (E13).
 func (r *Replica) advanceAddressProbe() {
-	if r.boot.phase != bootDone || !r.awaitsAddress() || !r.addressProbe.tryAcquire(r.now, resendInterval) {
+	if !r.awaitsAddress() || !r.incarnation.TryProbeAddress(r.now) {
 		return
 	}
 	for _, id := range r.listVoters() {
@@ -30,8 +28,7 @@ func (r *Replica) advanceAddressProbe() {
 // refuseDuplicate refuses the downstream, and returns true, if another process with its child's ID is acknowledging to this
 // leader. Both have had the address, so the leader asks which has it now. The refused one must confirm it again.
 func (r *Replica) refuseDuplicate(id tree.DownstreamID, child durability.Member) bool {
-	owner := r.addressOwners[child.ID]
-	delete(r.addressOwners, child.ID)
+	owner := r.incarnation.TakeAddressOwner(child.ID)
 	if r.leadership == nil || owner == child.Incarnation {
 		return false
 	}
@@ -40,6 +37,6 @@ func (r *Replica) refuseDuplicate(id tree.DownstreamID, child durability.Member)
 		return false
 	}
 	r.downstreams.Refuse(id, tree.RefusalDuplicate)
-	r.sendMarkQuery(child.ID)
+	r.sendWatermarkQuery(child.ID)
 	return true
 }

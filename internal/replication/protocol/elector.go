@@ -20,9 +20,7 @@ func (r *Replica) newElector() election.Elector {
 // startElector starts afresh from the origin in the node's state.
 func (r *Replica) startElector() {
 	r.elector = r.newElector()
-	r.markStore, r.inheritance = markStore{marks: &r.state.Election.Marks, verifiedCommit: r.state.Election.VerifiedCommit}, inheritance{}
-	r.primary, r.inherited = primaryState{}, nil
-	r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.getOrigin().Epoch)
+	r.primary = primaryState{}
 	r.loadMembership()
 	if r.membership.Current.Primary != "" {
 		r.elector.AwaitKnownLeader()
@@ -82,14 +80,14 @@ func (r *Replica) measureLags() {
 }
 
 func (r *Replica) advanceElection() {
-	r.advanceMarks(r.isVoter() || r.elector.GetPreVotes().HasMember(r.options.ID))
+	r.advanceIncarnation()
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if r.leadership != nil {
 		r.advancePrimary()
 	}
 	r.recordVerifiedCommit()
 	r.advancePreVote()
-	r.state.HasUnverifiedBase = r.state.HasUnverifiedBase && !r.isVerified
+	r.state.HasUnverifiedBase = r.state.HasUnverifiedBase && !r.verification.IsVerified()
 	r.advanceUnsealedSuffix()
 	r.advanceVote()
 	r.advanceCampaign()
@@ -124,7 +122,7 @@ func (r *Replica) getPromisedLeader() string {
 }
 
 func (r *Replica) annotate(progress shard.Progress, state tree.ParentState) (shard.Progress, tree.ParentState) {
-	state.Marks = r.markStore.marks
+	state.Marks = r.incarnation.GetWatermarks()
 	if r.leadership != nil {
 		progress.NeedsControlFrame = r.needsControlFrame()
 		heartbeat := r.elector.GetHeartbeat()

@@ -91,7 +91,7 @@ func (r *Replica) startEpoch(first durability.Membership) {
 		monitor: ackset.Monitor{FailureTimeout: r.options.FailureTimeout},
 	}
 	r.leadership.roundSample = r.takeRoundSample()
-	r.isChosen = true
+	r.verification.RecordEpochStart()
 	r.followLeader(r.options.ID, epoch)
 }
 
@@ -106,7 +106,7 @@ func (r *Replica) startLeading() {
 	l.isEpochCommitted = true
 	// The notification of the commit may be delayed, but the sample precedes the commit itself.
 	r.confirmRoundSample(0)
-	r.hasFollowedPrimary = true
+	r.markVerified(true)
 	r.upstream.ClearAncestors()
 	l.round++
 	l.roundSample = r.takeRoundSample()
@@ -131,8 +131,8 @@ func (r *Replica) stepDown(reason string) {
 		return
 	}
 	r.recordProgress()
-	r.publish()               // Frames that committed in this step still get their replies.
-	r.readableFrom = r.commit // Its clients have seen those frames, which storage may still lack (P3).
+	r.publish() // Frames that committed in this step still get their replies.
+	r.verification.RecordStepDown(r.commit)
 	r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
 	r.primaryHeardAt = r.readClock()
 	r.leadership = nil

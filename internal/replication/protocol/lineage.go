@@ -17,7 +17,7 @@ func (r *Replica) HandleHistoryReport(poll lineage.PollID, memberID string, repo
 }
 
 func (r *Replica) advanceLineage() {
-	if r.boot.phase == bootDone && r.getOrigin() != nil {
+	if r.incarnation.IsBooted() && r.getOrigin() != nil {
 		r.lineage.Advance(r.buildLineageView(), r.effects)
 	}
 }

@@ -15,15 +15,15 @@ func (r *Replica) getMember() durability.Member {
 }
 
 func (r *Replica) getVoter() election.Voter {
-	return election.Voter{Member: r.getMember(), Inherited: r.inherited}
+	return election.Voter{Member: r.getMember(), Inherited: r.ListInherited()}
 }
 
 func (r *Replica) buildBallot() election.Ballot {
 	ballot := election.Ballot{
 		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
-		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(), Condition: r.elector.GetCondition(),
+		IsRestarted: !r.verification.HasFollowedPrimary(), Penalty: r.getPenalty(), Condition: r.elector.GetCondition(),
 	}
-	ballot.KnownCommit = r.getMinElectedEnd()
+	ballot.KnownCommit = r.incarnation.GetMinElectedEnd(r.getIncarnationView())
 	return ballot
 }
 

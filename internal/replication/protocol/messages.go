@@ -6,6 +6,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/incarnation"
 )
 
 // Message is a control message between nodes. After Origin, at most one pointer is set.
@@ -26,8 +27,8 @@ type Message struct {
 	Unreachable  *election.Unreachable `cbor:",omitempty"`
 	Ping         *election.Ping        `cbor:",omitempty"`
 	Pong         *election.Pong        `cbor:",omitempty"`
-	MarkQuery    *MarkQuery            `cbor:",omitempty"`
-	MarkReport   *MarkReport           `cbor:",omitempty"`
+	MarkQuery    *incarnation.Query    `cbor:",omitempty"`
+	MarkReport   *incarnation.Report   `cbor:",omitempty"`
 	Introduction *Introduction         `cbor:",omitempty"`
 }
 
@@ -53,19 +54,6 @@ type Vote struct {
 	Frames []frame.Frame `cbor:",omitempty"`
 	// SteadyUnixNano is the voter's steady clock, so that a winner with a slow clock stamps not even its first record as old.
 	SteadyUnixNano int64 `cbor:",omitempty"`
-}
-
-// MarkQuery asks a mark store for its marks, on behalf of the sender's Incarnation (E12).
-type MarkQuery struct{ Incarnation string }
-
-// MarkReport answers a MarkQuery.
-type MarkReport struct {
-	Incarnation string
-	Marks       shard.Marks
-	// Responder is the incarnation that answers at the node's address (D3). Earlier releases send none.
-	Responder string `cbor:",omitempty"`
-	// Commit is the last GTID that the responder knows to be committed since its origin. Earlier releases send none.
-	Commit gtid.GTID `cbor:",omitzero"`
 }
 
 // Introduction says that Member has seen the record of Revision, which has no origin (E13).

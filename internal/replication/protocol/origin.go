@@ -23,7 +23,7 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 		}
 	case r.getOrigin() != nil && lineage.CompareOrigins(*r.getOrigin(), *origin) == lineage.Older:
 		// A reader may not say who the voters are. As a mark store, it may refuse.
-		r.inheritance.refusedBy = "node=" + from
+		r.incarnation.RefuseInheritance("node=" + from)
 	}
 	switch own := r.getOrigin(); {
 	case own == nil:
@@ -49,6 +49,7 @@ func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 	r.copy = nil
 	r.forgetVerification()
 	state.Origin, r.state.Election = origin, &state
+	r.incarnation.Reset(&state)
 	r.startElector()
 	return true
 }
@@ -57,7 +58,7 @@ func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 func (r *Replica) forgetVerification() {
 	r.stopServing()
 	r.downstreams.CloseStarted()
-	r.isVerified, r.hasFollowedPrimary = false, false
+	r.verification.Forget()
 	r.upstream.Freshness.Forget()
 	r.log.SetVerified(false)
 }

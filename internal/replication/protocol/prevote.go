@@ -50,5 +50,5 @@ func (r *Replica) describeFailover() string {
 		return "the primary is lost and automatic failover is paused"
 	}
 	counted := slices.DeleteFunc(slices.Clone(r.membership.ListMembers()), func(member durability.Member) bool { return !ballots.Includes(member) })
-	return fmt.Sprintf("the primary is lost; failover is missing ack set members %v%s", r.listMissingMembers(counted), r.describeInheritance())
+	return fmt.Sprintf("the primary is lost; failover is missing ack set members %v%s", r.listMissingMembers(counted), r.incarnation.DescribeInheritance(r.getIncarnationView()))
 }

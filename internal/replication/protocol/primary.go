@@ -3,6 +3,7 @@ package protocol
 import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/incarnation"
 )
 
 // primaryState is what a primary adds to a leadership. A higher promise resets it.
@@ -36,7 +37,7 @@ func (r *Replica) advancePrimary() {
 	// Holders of an older epoch's frame do not commit it: a later leader could still discard it.
 	if commit := durability.FindJointWatermark(r.membership, r.getSynced); hasMinSize && commit >= l.epochStart {
 		r.advanceCommit(commit)
-		r.saveHostMark()
+		r.saveLocalWatermark()
 		if !l.isEpochCommitted {
 			r.startLeading()
 			r.reportPromotion(r.primary.previous.ID, r.primary.isSwitchover)
@@ -60,9 +61,9 @@ func (r *Replica) tickPrimary() {
 	if !l.isEpochCommitted {
 		return
 	}
-	if l.marks.tryAcquire(r.now, markInterval) {
+	if l.marks.tryAcquire(r.now, incarnation.WatermarkInterval) {
 		r.recordProgress()
-		r.effects.RaiseMarks(shard.StoredMarks{StoreID: r.state.StoreID, Marks: *r.markStore.marks})
+		r.effects.RaiseMarks(shard.StoredMarks{StoreID: r.state.StoreID, Marks: *r.incarnation.GetWatermarks()})
 	}
 }
 

@@ -149,7 +149,7 @@ func (r *Replica) needsSnapshot() bool { return r.state.SnapshotFrom > 0 }
 // advanceRebuild replaces the node's data once the reason is durable (T4, T6).
 func (r *Replica) advanceRebuild() {
 	saved := r.savedState
-	if r.boot.phase != bootDone || r.isRebuilding || len(r.plan.Peers) == 0 || !saved.Errant && saved.SnapshotFrom == 0 {
+	if !r.incarnation.IsBooted() || r.isRebuilding || len(r.plan.Peers) == 0 || !saved.Errant && saved.SnapshotFrom == 0 {
 		return
 	}
 	if saved.Errant {
@@ -164,5 +164,5 @@ func (r *Replica) advanceRebuild() {
 // stopServing stops streams and reads before a rebuild. advanceDownstreams closes its downstreams.
 func (r *Replica) stopServing() {
 	r.upstream.CloseAllStreams()
-	r.isReadable, r.isChosen = false, false
+	r.verification.StopServing()
 }

@@ -22,6 +22,7 @@ import (
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/incarnation"
 	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/tree"
 )
@@ -77,24 +78,18 @@ type Replica struct {
 	// node until savedState has caught up with it.
 	state, savedState shard.DurableState
 	isSaving          bool
-	boot              bootProgress
+
+	incarnation  *incarnation.Tracker
+	verification incarnation.VerificationState
 
 	record shard.Record // the newest seen
-	plan   shard.Plan
-	self   shard.Peer // this node's entry in plan
+	// earlyRecord is the last record that arrived before the process had an identity. The BootView may be older.
+	earlyRecord shard.Record
+	plan        shard.Plan
+	self        shard.Peer // this node's entry in plan
 
 	// commit is the end of the log's prefix that is known to be committed.
-	commit gtid.Sequence
-	// isVerified is true once the log has matched a published primary's
-	// history since this process started, or adopted its origin.
-	isVerified bool
-	// hasFollowedPrimary is true once that primary was this node or its parent (F3).
-	hasFollowedPrimary bool
-	// isChosen is true once a failover has chosen this log, or the log has matched that one (F3).
-	isChosen       bool
-	isReadable     bool
-	hasLed         bool // The process has been the leader of an epoch.
-	readableFrom   gtid.Sequence
+	commit         gtid.Sequence
 	isRebuilding   bool
 	isComparingLog bool
 	truncation     *truncation
@@ -112,17 +107,6 @@ type Replica struct {
 	// electionView is the result of getElectionView, kept here to spare an allocation.
 	electionView election.View
 	primary      primaryState
-	markStore    markStore
-	inheritance  inheritance
-	// hostMarked holds the promise and the synced sequence of the last SaveHostMark.
-	hostMarked gtid.GTID
-	// inherited lists the predecessors that this process answers for (E12).
-	inherited []string
-	// addressOwners holds the last MarkReport.Responder of each node (D3).
-	addressOwners map[string]string
-	// hasAddress is true from a control message, which shows that this process has the node's address, until a RefusalDuplicate.
-	hasAddress   bool
-	addressProbe pacer
 
 	leader     leader      // whom this node follows
 	copy       *logCopy    // non-nil while a candidate adopts the chosen log
@@ -146,7 +130,10 @@ func New(options Options) *Replica {
 		savedState: options.State,
 		commit:     options.GetApplied(),
 	}
-	r.addressOwners = map[string]string{}
+	r.incarnation = incarnation.New(incarnation.Options{
+		ID: options.ID, Log: options.Log, Random: options.Random, LocalWatermarks: options.HostMarks, OwnsIncarnation: options.OwnsIncarnation,
+		ResendInterval: resendInterval, StoreTimeout: StoreTimeout,
+	})
 	treeOptions := tree.Options{
 		ID: options.ID, Log: options.Log, Transport: options.Effects, Random: options.Random, ReadClock: r.readClock,
 		GetIdentity:      func() (durability.Member, []string) { return r.getMember(), r.state.Election.ListPredecessors() },
@@ -196,8 +183,8 @@ func (r *Replica) HandlePlan(plan shard.Plan) {
 // HandleRecord takes a shard record from any read, watch or swap.
 func (r *Replica) HandleRecord(record shard.Record) {
 	r.advanceBoot() // A node that needs no BootView takes even its first input.
-	if r.boot.phase == bootReading {
-		r.boot.earlyRecord = record
+	if !r.incarnation.HasIdentity() {
+		r.earlyRecord = record
 	}
 	r.observeRecord(record)
 	r.advance()
@@ -206,10 +193,10 @@ func (r *Replica) HandleRecord(record shard.Record) {
 // HandleMessage takes a control message from another node.
 func (r *Replica) HandleMessage(from string, message Message) {
 	// An errant node remains a mark store, since its marks are not in its log (D1, T4).
-	if r.boot.phase != bootDone || r.state.Errant && message.MarkQuery == nil {
+	if !r.incarnation.IsBooted() || r.state.Errant && message.MarkQuery == nil {
 		return
 	}
-	r.hasAddress = true
+	r.incarnation.ConfirmAddress()
 	if r.reconcileOrigin(from, message) {
 		r.dispatch(from, message)
 	}
@@ -257,9 +244,9 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.handleAnnouncement(from, *message.Announcement)
 	case message.LogQuery != nil:
 		r.handleLogQuery(from, *message.LogQuery)
-	case message.isPartOfElection() && r.isAwaitingMarks(from):
-		r.sendMarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
-	case message.isPartOfElection() && len(r.inherited) > 0 && r.isVoter() && !r.requestPeerCheck(from):
+	case message.isPartOfElection() && r.incarnation.AwaitsWatermarks(from):
+		r.sendWatermarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
+	case message.isPartOfElection() && len(r.ListInherited()) > 0 && r.isVoter() && !r.requestPeerCheck(from):
 		// The sender repeats the message (G4).
 	case message.PreVote != nil:
 		r.handlePreVote(from, *message.PreVote)
@@ -278,9 +265,9 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.Pong != nil:
 		r.elector.HandlePong(r.getExactTime(), from, *message.Pong)
 	case message.MarkQuery != nil:
-		r.handleMarkQuery(from, *message.MarkQuery)
+		r.handleWatermarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:
-		r.handleMarkReport(from, *message.MarkReport)
+		r.handleWatermarkReport(from, *message.MarkReport)
 	}
 }
 
@@ -303,7 +290,7 @@ func (r *Replica) sendToVoters(message Message) {
 
 // observeRecord adopts record if it is newer, and from the known store (S3).
 func (r *Replica) observeRecord(record shard.Record) {
-	if r.boot.phase == bootReading || record.StoreID != r.state.StoreID ||
+	if !r.incarnation.HasIdentity() || record.StoreID != r.state.StoreID ||
 		record.Revision <= r.record.Revision || record.Revision < r.state.StoreRevision {
 		return
 	}
@@ -355,7 +342,7 @@ func (r *Replica) isPromiseSaved() bool { return r.savedState.PromisedEpoch == r
 
 // isActive reports whether the node takes part in replication.
 func (r *Replica) isActive() bool {
-	return r.boot.phase == bootDone && r.getOrigin() != nil && !r.state.Errant
+	return r.incarnation.IsBooted() && r.getOrigin() != nil && !r.state.Errant
 }
 
 func (r *Replica) appendFrame(f frame.Frame) {

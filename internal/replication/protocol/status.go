@@ -1,15 +1,14 @@
 package protocol
 
 import (
-	"cmp"
 	"fmt"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/incarnation"
 	"example.com/cascade/internal/replication/tree"
 )
 
 func (r *Replica) publish() {
-	r.hasLed = r.hasLed || r.leadership != nil
 	progress := shard.Progress{
 		FormatVersion: r.savedState.FormatVersion,
 		Accepting:     r.isAccepting(),
@@ -19,10 +18,10 @@ func (r *Replica) publish() {
 		Last:          r.log.Last().Sequence,
 		Synced:        r.log.Synced(),
 		Commit:        r.commit,
-		Verified:      r.isVerified,
+		Verified:      r.verification.IsVerified(),
 		Readable:      r.servesReads(),
-		ReadableFrom:  r.readableFrom,
-		CanDonate:     r.isReadable || r.isChosen || r.isBestSurvivor(),
+		ReadableFrom:  r.verification.GetReadableFrom(),
+		CanDonate:     r.verification.CanDonate() || r.isBestSurvivor(),
 		CurrentAt:     r.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
 	state := tree.ParentState{
@@ -39,7 +38,7 @@ func (r *Replica) publish() {
 }
 
 func (r *Replica) servesReads() bool {
-	return r.isReadable && r.lineage.PermitsReads(r.hasLed)
+	return r.verification.IsReadable() && r.lineage.PermitsReads(r.verification.HasLed())
 }
 
 // GetStatus describes the replica to an operator.
@@ -47,7 +46,7 @@ func (r *Replica) GetStatus() shard.Status {
 	status := shard.Status{
 		Role:               r.self.Role,
 		Durable:            r.savedState,
-		Inherited:          r.inherited,
+		Inherited:          r.ListInherited(),
 		Children:           r.downstreams.ListChildren(),
 		Primary:            r.leader.id,
 		PrimaryEpoch:       r.leader.epoch,
@@ -61,9 +60,9 @@ func (r *Replica) GetStatus() shard.Status {
 	if r.getOrigin() != nil && r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.elector.GetTimeout(r.getElectionView())
 	}
-	if r.lacksDamagedFrames() {
+	if incarnation.LacksDamagedFrames(r.state) {
 		// A recovery would take this log for all that those incarnations have acknowledged (D7).
-		if status.Inherited = nil; r.boot.phase != bootDone {
+		if status.Inherited = nil; !r.incarnation.IsBooted() {
 			status.Durable.Incarnation = ""
 		}
 	}
@@ -78,8 +77,8 @@ func (r *Replica) GetStatus() shard.Status {
 func (r *Replica) describeState() (shard.State, string) {
 	isConnected, isBehind, plannedError := r.upstream.GetHealth(r.now)
 	switch failover := r.describeFailover(); {
-	case r.boot.phase != bootDone:
-		return shard.StateStarting, cmp.Or(r.boot.refusal, "waiting for the store and the shard record")
+	case !r.incarnation.IsBooted():
+		return shard.StateStarting, r.incarnation.DescribeBoot()
 	case r.state.Errant:
 		return shard.StateErrant, "the log holds transactions outside the primary's history; fetching a snapshot"
 	case r.isRebuilding:

@@ -34,8 +34,7 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 	}
 	if receipt.IsVerified {
 		r.advanceCommit(receipt.Commit)
-		r.markVerified()
-		r.hasFollowedPrimary = r.hasFollowedPrimary || request.Mode == tree.ModeTail
+		r.markVerified(request.Mode == tree.ModeTail)
 	}
 	if receipt.IsCurrent {
 		r.markCurrent()
@@ -55,23 +54,22 @@ func (r *Replica) observeParentState(request tree.Request, state tree.ParentStat
 		r.observeHeartbeat(state)
 	}
 	if state.Marks != nil {
-		r.observeMarks(*state.Marks)
+		r.observeWatermarks(*state.Marks)
 	}
 }
 
 // markCurrent records that the committed log has been complete (D4).
 func (r *Replica) markCurrent() {
-	if !r.isReadable {
-		r.markVerified()
-		r.isReadable, r.readableFrom = true, r.commit
-	}
+	r.markVerified(false)
+	r.verification.RecordCurrent(r.commit)
 }
 
-func (r *Replica) markVerified() {
-	if !r.isVerified {
-		r.isVerified = true
+// markVerified takes the argument of VerificationState.RecordMatch.
+func (r *Replica) markVerified(isDirect bool) {
+	if !r.verification.IsVerified() {
 		r.log.SetVerified(true)
 	}
+	r.verification.RecordMatch(isDirect)
 }
 
 // HandleStreamActivity reports that a large message is still arriving.
@@ -99,7 +97,7 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 	case refusal.Reason == tree.RefusalConflict:
 		r.handleConflict(request, refusal)
 	case refusal.Reason == tree.RefusalDuplicate:
-		r.hasAddress = false
+		r.incarnation.DoubtAddress()
 	case request.Mode == tree.ModeTail && refusal.Reason != tree.RefusalPurged:
 		r.elector.ObserveLeaderLost()
 	}

@@ -15,8 +15,6 @@ const (
 	// StoreTimeout is how long the protocol waits for the store before it
 	// repeats a request.
 	StoreTimeout = 500 * time.Millisecond
-	// markInterval paces the spreading and saving of marks (E11).
-	markInterval = time.Second
 
 	// ackSetReviewInterval paces a primary's review of the ack set.
 	ackSetReviewInterval = 20 * time.Millisecond

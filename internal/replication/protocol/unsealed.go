@@ -1,7 +1,5 @@
 package protocol
 
-import "example.com/cascade/internal/model/gtid"
-
 // This file keeps frames that the node may not have written itself out of elections (D6).
 
 // hasUnsealedSuffix reports whether the log ends in such frames. Those from
@@ -32,14 +30,3 @@ func (r *Replica) advanceUnsealedSuffix() {
 
 // isLogSealed reports whether the next start would keep every synced frame.
 func (r *Replica) isLogSealed() bool { return r.savedState.UnsealedFrom == 0 }
-
-// getSealedEnd returns the end of the log with which the node would vote. A mark beyond it
-// proves a rollback to the middle of a sync, even though the disk has the frames (E12).
-func (r *Replica) getSealedEnd() gtid.GTID {
-	last := r.log.Last().GTID
-	if from := r.state.UnsealedFrom; from > 0 && from <= last.Sequence {
-		sealed, _ := r.log.FindPosition(from - 1) // After a read error, every mark exceeds the zero result.
-		return sealed.GTID
-	}
-	return last
-}

@@ -22,7 +22,7 @@ func (r *Replica) advanceUpstream() {
 func (r *Replica) buildUpstreamView() tree.UpstreamView {
 	return tree.UpstreamView{
 		Self: r.self, Peers: r.plan.Peers, Primary: r.leader.id, HasHistory: r.leader.epoch > 0,
-		Planned: r.getPlannedSource(), IsVoter: r.isVoter(), IsVerified: r.isVerified,
+		Planned: r.getPlannedSource(), IsVoter: r.isVoter(), IsVerified: r.verification.IsVerified(),
 		CanChain: r.savedState.FormatVersion >= shard.FormatVersion3, TickClock: r.lastTick.Instant, LinkAllowance: r.elector.GetLinkAllowance(),
 	}
 }
@@ -54,8 +54,8 @@ func (r *Replica) acknowledge() {
 	switch {
 	case !r.isLogSealed():
 	case r.upstream.IsFollowingLeader() && r.isPromiseSaved():
-		progress := tree.Ack{Synced: r.log.Synced(), InheritedCount: len(r.inherited), Penalty: r.getPenalty(), Condition: r.elector.GetCondition()}
-		r.saveHostMark()
+		progress := tree.Ack{Synced: r.log.Synced(), InheritedCount: len(r.ListInherited()), Penalty: r.getPenalty(), Condition: r.elector.GetCondition()}
+		r.saveLocalWatermark()
 		r.upstream.Acknowledge(r.now, r.getExactTime(), &progress)
 	default:
 		r.upstream.Acknowledge(r.now, r.now, nil)

@@ -17,6 +17,6 @@ func (r *Replica) advanceVote() {
 	if clock := r.options.ShardClock; clock != nil {
 		reply.SteadyUnixNano = clock.GetStampBound().UnixNano()
 	}
-	r.saveHostMark()
+	r.saveLocalWatermark()
 	r.send(v.Candidate, Message{Vote: &reply})
 }

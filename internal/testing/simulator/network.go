@@ -121,7 +121,7 @@ func (n *node) deliverMessage(from string, message protocol.Message, expectedMar
 				n.tracef(n.id, "  from %s: %s", from, formatMessage(message))
 			}
 			if report := message.MarkReport; report != nil && p.lastBooted == p && report.Incarnation == p.incarnation {
-				p.answeredMarks = slices.Concat(p.answeredMarks, report.Marks, expectedMarks)
+				p.answeredMarks = slices.Concat(p.answeredMarks, report.Watermarks, expectedMarks)
 			}
 			p.replica.HandleMessage(from, message)
 		})

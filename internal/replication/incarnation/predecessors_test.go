@@ -1,4 +1,4 @@
-package election
+package incarnation
 
 import (
 	"fmt"
@@ -39,8 +39,8 @@ func TestCountRolledBack(t *testing.T) {
 		{"other node", otherNode, 0},
 	}
 	for _, testCase := range testCases {
-		if actual := CountRolledBack(self, predecessors, shard.Marks{testCase.mark}); actual != testCase.expected {
-			t.Errorf("%s: CountRolledBack = %d, expected %d", testCase.name, actual, testCase.expected)
+		if actual := countRolledBack(self, predecessors, shard.Marks{testCase.mark}); actual != testCase.expected {
+			t.Errorf("%s: countRolledBack = %d, expected %d", testCase.name, actual, testCase.expected)
 		}
 	}
 }
@@ -52,8 +52,8 @@ func TestDroppedMarksCountAsUnknown(t *testing.T) {
 		predecessors = append(predecessors, shard.Predecessor{Incarnation: fmt.Sprint(epoch), PromisedEpoch: epoch})
 		marks = marks.Merge(shard.Marks{newMark(fmt.Sprint(epoch), epoch, 0)})
 	}
-	if actual := CountRolledBack(newMember("a"), predecessors, marks); actual != 1 {
-		t.Errorf("CountRolledBack = %d, expected 1", actual)
+	if actual := countRolledBack(newMember("a"), predecessors, marks); actual != 1 {
+		t.Errorf("countRolledBack = %d, expected 1", actual)
 	}
 }
 
@@ -62,8 +62,8 @@ func TestMarkOfReplacedDiskDisprovesNoLaterVoter(t *testing.T) {
 	marks := shard.Marks{{Node: "a", Incarnation: "lost", Reached: lost, Committed: lost}}
 	for endEpoch, expected := range map[gtid.Epoch]int{15: 1, 23: 0} {
 		predecessors := []shard.Predecessor{{Incarnation: "empty", EndEpoch: endEpoch, PromisedEpoch: 23}}
-		if actual := CountRolledBack(newMember("a"), predecessors, marks); actual != expected {
-			t.Errorf("CountRolledBack with end_epoch=%d = %d, expected %d", endEpoch, actual, expected)
+		if actual := countRolledBack(newMember("a"), predecessors, marks); actual != expected {
+			t.Errorf("countRolledBack with end_epoch=%d = %d, expected %d", endEpoch, actual, expected)
 		}
 	}
 }
@@ -71,14 +71,14 @@ func TestMarkOfReplacedDiskDisprovesNoLaterVoter(t *testing.T) {
 func TestCrashLoopKeepsTheMember(t *testing.T) {
 	var predecessors []shard.Predecessor
 	for index := range 100 {
-		predecessors = AddPredecessor(shard.ElectionState{Predecessors: predecessors}, shard.Predecessor{Incarnation: fmt.Sprint(index)}, []durability.Member{newMember("a")})
+		predecessors = addPredecessor(shard.ElectionState{Predecessors: predecessors}, shard.Predecessor{Incarnation: fmt.Sprint(index)}, []durability.Member{newMember("a")})
 	}
 	if len(predecessors) != maxUnnamedCount+1 || predecessors[0].Incarnation != "1" || predecessors[maxUnnamedCount].Incarnation != "99" {
 		t.Errorf("predecessors=%v, expected incarnation=1 and then the newest", predecessors)
 	}
 }
 
-func TestMarkQueryIsComplete(t *testing.T) {
+func TestAnswersisComplete(t *testing.T) {
 	peers := []shard.Peer{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "reader", Region: "distant"}}
 	testCases := []struct {
 		name             string
@@ -87,21 +87,21 @@ func TestMarkQueryIsComplete(t *testing.T) {
 		expectedWait     time.Duration
 	}{
 		{"everyone", []string{"b", "c", "reader"}, true, 0},
-		{"all but a member", []string{"b", "reader"}, true, shortMarkStoreTimeout},
-		{"all but the store", []string{"b", "c", "reader"}, false, storeWait},
-		{"all but a region", []string{"b", "c"}, true, markStoreTimeout},
-		{"only the store", nil, true, markStoreTimeout},
-		{"only the members", []string{"b", "c"}, false, markStoreTimeout},
-		{"only the other region", []string{"reader"}, false, markStoreTimeout},
+		{"all but a member", []string{"b", "reader"}, true, shortAnswerTimeout},
+		{"all but the store", []string{"b", "c", "reader"}, false, storeAnswerTimeout},
+		{"all but a region", []string{"b", "c"}, true, answerTimeout},
+		{"only the store", nil, true, answerTimeout},
+		{"only the members", []string{"b", "c"}, false, answerTimeout},
+		{"only the other region", []string{"reader"}, false, answerTimeout},
 		{"only some members", []string{"b"}, false, time.Minute},
 	}
 	for _, testCase := range testCases {
-		query := MarkQuery{Self: peers[0], hasStoreAnswered: testCase.hasStoreAnswered}
+		query := answers{self: peers[0], hasStoreAnswered: testCase.hasStoreAnswered}
 		for _, id := range testCase.answered {
-			query.RecordAnswer(id)
+			query.recordAnswer(id)
 		}
 		var wait time.Duration
-		for wait < time.Minute && !query.IsComplete(wait, peers, newMembership("a", "b", "c").ListMembers()) {
+		for wait < time.Minute && !query.isComplete(wait, peers, []durability.Member{newMember("a"), newMember("b"), newMember("c")}) {
 			wait += 100 * time.Millisecond
 		}
 		if wait != testCase.expectedWait {
@@ -109,3 +109,5 @@ func TestMarkQueryIsComplete(t *testing.T) {
 		}
 	}
 }
+
+func newMember(id string) durability.Member { return durability.Member{ID: id, Incarnation: "1"} }
