@@ -46,6 +46,6 @@ A reader can still delay a restarted voter as a mark store. That fences nothing.
 
 A relay on a rolled-back disk now passes the proof on, which fences old voters that reach only it. One real-process test had assumed that they keep feeding it.
 
-**Mutants.** Each guard has one. Random seeds catch those of the refusal, the signatures and the layouts within the first 20, and `TestReturningVoterSeeds` those of the two checks before a vote within its first two.
+**Mutants.** Each guard has one, and three of the 15 are left to unit tests. Random seeds catch those of the refusal, the signatures and the layouts within the first 20, and `TestReturningVoterSeeds` those of the two checks before a vote within its first two.
 Deleting the check at a first contact at first survived 40 seeds, because it needs four conditions at once. Half of the seeds now have them all, and draw only the timing.
 The guard costs 27 ns for each step of a replica, without allocation.

@@ -85,7 +85,7 @@ func (p *process) watchStore() {
 			p.offerRecovery(p.store.signedRecovery)
 			p.replica.HandleEvidence(p.evidence)
 		}
-		if p.isWatchDue = !isAnswered || p.controller != nil && !(isReadable && p.offerStoreView()); p.isWatchDue {
+		if p.isWatchDue = !isAnswered || p.controller != nil && (!isReadable || !p.offerStoreView()); p.isWatchDue {
 			p.schedule(retransmitInterval, deliver)
 		}
 		if p.isWatchDue || p.controller != nil {
