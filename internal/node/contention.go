@@ -8,15 +8,17 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/replication/election"
 )
 
 const (
 	contentionInterval = 500 * time.Millisecond
-	// contentionDuration is how long one contended interval counts.
-	contentionDuration = 10 * time.Second
-	// In a contended interval, the threads wait for at least minContendedWait, and for 1/contendedRunRatio of the time that they run.
-	minContendedWait  = contentionInterval / 20
-	contendedRunRatio = 4
+	// startupDuration is how long a new process counts as contended. It loads its data, and has measured little.
+	startupDuration = 10 * time.Second
+	// minRunningTime keeps the few wake-ups of an idle process from counting as contention.
+	minRunningTime = contentionInterval / 50
+	// decayPercent is how much of one interval's measure still counts in the next.
+	decayPercent = 80
 )
 
 // schedulingTimes are the totals for which the process's threads have run, and have been runnable without a processor.
@@ -33,25 +35,24 @@ func readSchedulingTimes() (total schedulingTimes) {
 	return total
 }
 
-func (t schedulingTimes) isContendedSince(previous schedulingTimes) bool {
-	return t.waiting-previous.waiting >= max(minContendedWait, (t.running-previous.running)/contendedRunRatio)
+// computeWaitPercent returns election.Service.WaitPercent after the interval since previous, given the last one.
+func (t schedulingTimes) computeWaitPercent(previous schedulingTimes, lastPercent int) int {
+	percent := 100 * (t.waiting - previous.waiting) / max(t.running-previous.running, minRunningTime)
+	return max(int(min(percent, 2*election.MaxWaitPercent)), lastPercent*decayPercent/100)
 }
 
-// watchContention keeps isContended current on a voter (E9).
+// watchContention keeps waitPercent current on a voter (E9).
 func (i *instance) watchContention(ctx context.Context) error {
-	// The start counts as contended, since nothing is measured yet.
-	i.isContended.Store(true)
-	previous, contendedUntil := readSchedulingTimes(), time.Now().Add(contentionDuration)
+	i.waitPercent.Store(election.MaxWaitPercent)
+	previous, startedAt, percent := readSchedulingTimes(), time.Now(), 0
 	for wakeup.Sleep(ctx, contentionInterval) {
 		if !i.getProgress().IsVoter {
 			continue
 		}
 		current := readSchedulingTimes()
-		if current.isContendedSince(previous) {
-			contendedUntil = time.Now().Add(contentionDuration)
+		if percent, previous = current.computeWaitPercent(previous, percent), current; time.Since(startedAt) >= startupDuration {
+			i.waitPercent.Store(int64(percent))
 		}
-		previous = current
-		i.isContended.Store(time.Now().Before(contendedUntil))
 	}
 	return nil
 }

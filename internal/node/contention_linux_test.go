@@ -11,19 +11,26 @@ import (
 	"example.com/cascade/internal/testing/skiptest"
 )
 
-func TestContentionNeedsWaitInProportionToWork(t *testing.T) {
-	for times, expected := range map[schedulingTimes]bool{
-		{running: 250 * time.Millisecond, waiting: 400 * time.Millisecond}: true,
-		{running: 4 * time.Second, waiting: 400 * time.Millisecond}:        false,
-		{running: time.Millisecond, waiting: 5 * time.Millisecond}:         false,
+func TestWaitPercentIsInProportionToWorkAndDecays(t *testing.T) {
+	for _, testCase := range []struct {
+		times                        schedulingTimes
+		lastPercent, expectedPercent int
+	}{
+		{schedulingTimes{running: 250 * time.Millisecond, waiting: 400 * time.Millisecond}, 0, 160},
+		{schedulingTimes{running: 4 * time.Second, waiting: 400 * time.Millisecond}, 0, 10},
+		{schedulingTimes{running: time.Millisecond, waiting: 5 * time.Millisecond}, 0, 50},
+		{schedulingTimes{running: time.Millisecond, waiting: time.Hour}, 0, 400},
+		{schedulingTimes{running: time.Second}, 200, 160},
+		{schedulingTimes{running: time.Second, waiting: -time.Second}, 0, 0}, // A thread has exited.
 	} {
-		if actual := times.isContendedSince(schedulingTimes{}); actual != expected {
-			t.Errorf("times=%+v give is_contended=%t, expected %t", times, actual, expected)
+		if actual := testCase.times.computeWaitPercent(schedulingTimes{}, testCase.lastPercent); actual != testCase.expectedPercent {
+			t.Errorf("case=%+v gives wait_percent=%d", testCase, actual)
 		}
 	}
 }
 
 func TestThreadsOnOneCoreAreSeenToWait(t *testing.T) {
+	const expectedWait = 25 * time.Millisecond
 	var allowed, single unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		t.Fatal(err)
@@ -44,9 +51,9 @@ func TestThreadsOnOneCoreAreSeenToWait(t *testing.T) {
 			defer runtime.UnlockOSThread()
 			defer func() { _ = unix.SchedSetaffinity(0, &allowed) }()
 			err := unix.SchedSetaffinity(0, &single)
-			for readSchedulingTimes().waiting < before.waiting+minContendedWait {
+			for readSchedulingTimes().waiting < before.waiting+expectedWait {
 				if err != nil || time.Now().After(deadline) {
-					t.Errorf("times=%+v after %+v, with error=%v; expected a wait of %v", readSchedulingTimes(), before, err, minContendedWait)
+					t.Errorf("times=%+v after %+v, with error=%v; expected a wait of %v", readSchedulingTimes(), before, err, expectedWait)
 					return
 				}
 			}

@@ -71,8 +71,8 @@ type instance struct {
 	clientHealth, admissionHealth clientHealth
 	// isLeaving is set while the node waits for its clients to move, before it stops.
 	isLeaving atomic.Bool
-	// isContended is that of election.Service.
-	isContended atomic.Bool
+	// waitPercent is that of election.Service.
+	waitPercent atomic.Int64
 }
 
 // runInstance returns nil once ctx has ended, or the reason to stop earlier.

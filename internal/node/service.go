@@ -23,7 +23,7 @@ func (i *instance) getService() election.Service {
 		ProcessorTime: time.Duration(processorTime.Nano()),
 		IsCold:        !i.engine.IsWarm(),
 		HasBulkLoad:   i.server.PollBulkLoad(),
-		IsContended:   i.isContended.Load(),
+		WaitPercent:   int(i.waitPercent.Load()),
 		IsUnusable:    i.isDiskFull.Load() || i.isLeaving.Load() || i.admissionHealth.cause.Load() != nil,
 	}
 }

@@ -13,6 +13,7 @@ const (
 	// RoundTripsPerTimeout is the margin of a timeout over a measured delay.
 	RoundTripsPerTimeout = 4
 
+	defaultSilenceTimeout   = 15 * time.Millisecond
 	defaultElectionTimeout  = 20 * time.Millisecond
 	defaultContendedTimeout = 50 * time.Millisecond
 	defaultFailureTimeout   = 300 * time.Millisecond
@@ -22,11 +23,13 @@ const (
 
 // Timeouts lists them, about in ascending order.
 type Timeouts struct {
-	// ElectionTimeout is the least silence after which voters replace a busy primary, and the latency above which a voter is slow.
+	// SilenceTimeout is the least silence after which voters replace a busy primary.
+	SilenceTimeout time.Duration
+	// ElectionTimeout is the latency above which a voter is slow, and the least silence after which voters give up on a candidate.
 	ElectionTimeout time.Duration
-	// ContendedTimeout is that silence on processors that are shared. It outlasts the scheduler's delays.
+	// ContendedTimeout is the most to which shared processors raise SilenceTimeout. It outlasts the scheduler's delays.
 	ContendedTimeout time.Duration
-	// CandidateTimeout is the least silence after which voters give up on a candidate.
+	// CandidateTimeout is that silence for the first candidate of an idle shard.
 	CandidateTimeout time.Duration
 	// CampaignTimeout is the least time without progress after which a candidate gives up.
 	CampaignTimeout time.Duration
@@ -57,6 +60,7 @@ var Default = Compute(0, DefaultClientTimeout)
 // Compute returns the timeouts for short links. failureTimeout is the setting failure_timeout, or 0 if that is unset.
 func Compute(failureTimeout, clientTimeout time.Duration) Timeouts {
 	t := Timeouts{
+		SilenceTimeout:    cmp.Or(failureTimeout, defaultSilenceTimeout),
 		ElectionTimeout:   cmp.Or(failureTimeout, defaultElectionTimeout),
 		ContendedTimeout:  cmp.Or(failureTimeout, defaultContendedTimeout),
 		CandidateTimeout:  max(failureTimeout, minCandidateTimeout),

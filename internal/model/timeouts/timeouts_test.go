@@ -19,7 +19,7 @@ func TestTimeoutsAreOrderedUnderEverySetting(t *testing.T) {
 			for _, roundTrip := range []time.Duration{0, 140 * time.Millisecond, time.Hour} {
 				c := Compute(failureTimeout, clientTimeout).WithRoundTrip(roundTrip)
 				requireAscending(t, "a silent primary is replaced before a blocked one",
-					time.Millisecond, c.ElectionTimeout, c.ContendedTimeout, c.FailureTimeout, c.MaxSilenceTimeout, c.BlockedTimeout)
+					time.Millisecond, c.SilenceTimeout, c.ElectionTimeout, c.ContendedTimeout, c.FailureTimeout, c.MaxSilenceTimeout, c.BlockedTimeout)
 				requireAscending(t, "a candidate gets as long as a primary", c.ElectionTimeout, c.CandidateTimeout, c.MaxSilenceTimeout)
 				requireAscending(t, "failed campaigns lengthen the next", c.CampaignTimeout, c.BlockedTimeout)
 				requireAscending(t, "a round trip is no silence", min(roundTrip, c.BlockedTimeout), c.LinkAllowance, c.BlockedTimeout)

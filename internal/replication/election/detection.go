@@ -1,12 +1,16 @@
 package election
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
 )
 
 // This file chooses the timeouts of silence, and connects heartbeats to the failure detector (E9).
+
+// MaxWaitPercent is the Service.WaitPercent from which ContendedTimeout applies in full.
+const MaxWaitPercent = 200
 
 // Heartbeat is what a leader says of itself in every append message.
 type Heartbeat struct {
@@ -36,19 +40,43 @@ func (e *Elector) getLongTimeout() time.Duration {
 
 // chooseTimeout returns the timeout that the leader states. A short one
 // needs frequent heartbeats, which an idle shard is spared, and gains nothing without a healthy successor.
-func (e *Elector) chooseTimeout(v *View, service Service) time.Duration {
+func (e *Elector) chooseTimeout(v *View, waitPercent int) time.Duration {
 	roundTrip, isMeasured := e.leader.quorum.GetRoundTrip()
 	if !isMeasured {
-		return e.getLongTimeout()
+		return e.leader.timeout
 	}
-	timeout := max(e.getLatencyLimit(v), e.timeouts.WithRoundTrip(roundTrip).LinkAllowance)
-	if service.IsContended {
-		timeout = max(timeout, e.timeouts.ContendedTimeout)
+	timeout := max(e.getContendedTimeout(waitPercent), e.timeouts.WithRoundTrip(roundTrip).LinkAllowance)
+	if limit := e.getLatencyLimit(v); limit > e.timeouts.ElectionTimeout {
+		timeout = max(timeout, limit)
 	}
 	if v.Now >= min(e.leader.busyUntil, e.leader.healthyFollowerUntil) {
 		return max(timeout, e.getLongTimeout())
 	}
 	return timeout
+}
+
+// getContendedTimeout returns the silence that the scheduler alone is unlikely to cause in a process with waitPercent.
+func (e *Elector) getContendedTimeout(waitPercent int) time.Duration {
+	return max(e.timeouts.SilenceTimeout, e.timeouts.ContendedTimeout*time.Duration(min(waitPercent, MaxWaitPercent))/MaxWaitPercent)
+}
+
+// getSuccessorWaitPercent returns the Condition.WaitPercent of the second least contended
+// follower. A successor needs at least one other voter for its first commit.
+func getSuccessorWaitPercent(leadership Leadership) int {
+	lowest, second := MaxWaitPercent, MaxWaitPercent
+	for _, f := range leadership.Followers {
+		if percent := f.Condition.WaitPercent; f.IsReachable && f.Synced > 0 {
+			lowest, second = min(lowest, percent), min(second, max(lowest, percent))
+		}
+	}
+	return second
+}
+
+// getCandidateTimeout returns the silence after which voters give up on a candidate. Where clients
+// wait, that is about the last primary's timeout. It doubles with each failed election.
+func (e *Elector) getCandidateTimeout() time.Duration {
+	timeout := min(max(cmp.Or(e.lastTimeout, Unavailable), e.timeouts.ElectionTimeout), e.timeouts.CandidateTimeout)
+	return e.backoff.Scale(timeout, e.timeouts.MaxSilenceTimeout)
 }
 
 // getLatencyLimit returns the latency above which this leader is slow. Neither
@@ -71,11 +99,13 @@ func (e *Elector) getHeartbeatInterval(v *View) time.Duration {
 
 // PlanHeartbeats returns the heartbeats that supplement the rounds, while those are too rare for the timeout.
 func (e *Elector) PlanHeartbeats(v *View) (receivers []string, interval time.Duration) {
-	if v.IsLeading && !e.leader.requestsFailover && e.leader.timeout < HeartbeatsPerTimeout*RoundInterval {
+	if v.IsLeading && !e.leader.requestsFailover && needsHeartbeats(e.leader.timeout) {
 		receivers = v.listOtherVoters()
 	}
 	return receivers, e.getHeartbeatInterval(v)
 }
+
+func needsHeartbeats(timeout time.Duration) bool { return timeout < HeartbeatsPerTimeout*RoundInterval }
 
 // GetHeartbeat returns what this leader says of itself.
 func (e *Elector) GetHeartbeat() Heartbeat {
@@ -90,17 +120,31 @@ func (e *Elector) ObserveHeartbeat(v *View, heartbeat Heartbeat) {
 	}
 	if heartbeat.IsCommitted {
 		e.ObserveEpochCommitted()
+		e.lastTimeout = e.GetTimeout(v)
 	}
 	e.detector.Restart(e.GetTimeout(v), min(v.GetTimeSinceTick(), e.getHeartbeatInterval(v)))
 }
+
+// ObserveAnnouncement is ObserveHeartbeat for a voter that does not stream from the leader. A new
+// leader that sends frequent heartbeats keeps the timeout of a candidate, since the next election may need this voter.
+func (e *Elector) ObserveAnnouncement(v *View, heartbeat Heartbeat) {
+	if e.IsAwaitingFirstCommit() && !heartbeat.RequestsFailover && heartbeat.Timeout > 0 && needsHeartbeats(heartbeat.Timeout) {
+		e.ObserveCandidate(v)
+	} else {
+		e.ObserveHeartbeat(v, heartbeat)
+	}
+}
+
+// IsAwaitingFirstCommit reports whether this node has yet to see its promised epoch commit.
+func (e *Elector) IsAwaitingFirstCommit() bool { return e.backoff > 0 }
 
 // ObserveEpochCommitted ends a series of failed elections.
 func (e *Elector) ObserveEpochCommitted() { e.backoff = 0 }
 
 // ObserveCandidate takes a sign of life of a candidate, or of a leader that has shipped nothing yet.
-func (e *Elector) ObserveCandidate() {
-	timeout := e.backoff.Scale(e.timeouts.CandidateTimeout, e.timeouts.MaxSilenceTimeout)
-	e.detector.Restart(max(timeout, e.detector.GetRemaining()), 0)
+func (e *Elector) ObserveCandidate(v *View) {
+	sinceTick := min(v.GetTimeSinceTick(), e.getHeartbeatInterval(v))
+	e.detector.Restart(max(e.getCandidateTimeout(), e.detector.GetRemaining()-sinceTick), sinceTick)
 }
 
 // AwaitKnownLeader gives the leader that a starting node finds in its log the time to reach it.

@@ -29,12 +29,14 @@ type Elector struct {
 	highestEpoch gtid.Epoch
 	backoff      Backoff
 
-	detector   Detector
-	health     Health
-	disk       DiskMonitor
-	roundTrips RoundTrips
-	delays     Delays
-	ping       pacing.Pacer
+	detector Detector
+	// lastTimeout is the last one of a primary whose epoch had committed, or 0.
+	lastTimeout time.Duration
+	health      Health
+	disk        DiskMonitor
+	roundTrips  RoundTrips
+	delays      Delays
+	ping        pacing.Pacer
 	// delayPing paces the pings of a voter that has lacked a leader's stream since followedAt.
 	delayPing  pacing.Pacer
 	followedAt time.Duration
@@ -93,6 +95,9 @@ func (e *Elector) Tick(v *View, elapsed time.Duration, service Service) (actions
 // GetTickInterval returns how soon after the last Tick the next is needed.
 func (e *Elector) GetTickInterval(v *View) time.Duration {
 	interval := e.getHeartbeatInterval(v)
+	if e.campaign != nil {
+		interval = min(interval, e.getVoteRequestInterval())
+	}
 	for _, deadline := range []time.Duration{e.detector.GetTimeToSuspicion(), e.detector.GetRemaining(), e.campaignAt - v.Now} {
 		if deadline > 0 {
 			interval = min(interval, deadline)
@@ -105,12 +110,12 @@ func (e *Elector) GetTickInterval(v *View) time.Duration {
 func (e *Elector) ObserveEpoch(epoch gtid.Epoch) { e.highestEpoch = max(e.highestEpoch, epoch) }
 
 // ObservePromise ends all that belongs to the epochs below a new promise.
-func (e *Elector) ObservePromise() {
+func (e *Elector) ObservePromise(v *View) {
 	e.campaign, e.vote, e.leader = nil, Vote{}, leaderState{}
 	e.preVotes, e.abandonedRequest = PreVotes{}, nil
 	e.backoff++
 	e.detector.Expire()
-	e.ObserveCandidate()
+	e.ObserveCandidate(v)
 }
 
 // GetPenalty returns the penalty that this voter shows the others.

@@ -41,6 +41,8 @@ type Condition struct {
 	StalledPercent int `cbor:"2,keyasint,omitempty"`
 	// WasHealthy is true if the voter has a penalty, but had none within HealthyDuration.
 	WasHealthy bool `cbor:"3,keyasint,omitempty"`
+	// WaitPercent is that of Service.
+	WaitPercent int `cbor:"4,keyasint,omitempty"`
 }
 
 // Service is what a node knows of its ability to serve clients, beyond its log.
@@ -54,8 +56,8 @@ type Service struct {
 	IsUnusable bool
 	// HasBulkLoad is true if clients are sending work that would saturate any primary.
 	HasBulkLoad bool
-	// IsContended is true if the kernel has lately kept the process's threads waiting for processors.
-	IsContended bool
+	// WaitPercent is how long the kernel has lately kept the process's threads waiting for processors, in percent of the time that they ran.
+	WaitPercent int
 }
 
 // Health measures the latency that a voter's own machine would add to a payment (E14).
@@ -113,7 +115,7 @@ func (h *Health) Describe(now time.Duration) string {
 
 // GetCondition returns what the voter tells the others.
 func (h *Health) GetCondition() Condition {
-	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare), WasHealthy: h.wasHealthy}
+	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare), WasHealthy: h.wasHealthy, WaitPercent: h.service.WaitPercent}
 }
 
 // Penalize gives the voter penalty at least until the given time.

@@ -28,8 +28,13 @@ type leaderState struct {
 }
 
 // StartLeading ends a campaign that has won.
-func (e *Elector) StartLeading() {
+func (e *Elector) StartLeading(now time.Duration) {
 	e.leader = leaderState{timeout: e.getLongTimeout()}
+	// The clients of a busy shard already wait, so this leader's failure must be noticed as fast as the last one's.
+	if e.lastTimeout > 0 && e.lastTimeout < e.timeouts.FailureTimeout {
+		e.leader.timeout = e.backoff.Scale(e.lastTimeout, e.timeouts.MaxSilenceTimeout)
+		e.leader.busyUntil, e.leader.healthyFollowerUntil = now+e.timeouts.CandidateTimeout, now+e.timeouts.CandidateTimeout
+	}
 	if request := e.campaign.TimeoutNow; request != nil {
 		e.leader.slowness.Restart(request.MinLeaderDuration)
 	}
@@ -56,7 +61,11 @@ func (e *Elector) tickLeader(v *View, elapsed time.Duration, service Service, ac
 		l.healthyFollowerUntil = max(l.healthyFollowerUntil, v.Now+timerResolution) // That was before this epoch began.
 	}
 	previousTimeout := l.timeout
-	if l.timeout = e.chooseTimeout(v, service); l.timeout < previousTimeout {
+	// A short timeout wins if only this node is starved, and loses if its successor is too.
+	if l.timeout = e.chooseTimeout(v, min(service.WaitPercent, getSuccessorWaitPercent(leadership))); leadership.IsCommitted {
+		e.lastTimeout = l.timeout
+	}
+	if l.timeout < previousTimeout {
 		l.quorum.ResetSilence() // Pings were too rare for the new timeout.
 		l.ping = pacing.Pacer{}
 	}

@@ -37,9 +37,9 @@ type stepDown struct {
 // chooseStepDown is the only place where a primary decides to give up its epoch. It changes nothing.
 func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Duration) stepDown {
 	l, allowance := &e.leader, e.delays.GetLinkAllowance()
-	silenceTimeout := l.timeout
+	silenceTimeout := max(l.timeout, e.getContendedTimeout(getSuccessorWaitPercent(leadership)))
 	if !leadership.IsCommitted {
-		silenceTimeout += allowance // The first answers take a round trip. Later ones follow each other.
+		silenceTimeout = max(silenceTimeout, e.getLongTimeout()) + allowance // The first answers take a round trip. Later ones follow each other.
 	}
 	switch t := l.transfer; {
 	case t != nil && t.minLeaderDuration > 0 && v.Now >= t.drainedBy+l.timeout/2:

@@ -15,7 +15,7 @@ const (
 	ResendInterval = 50 * time.Millisecond
 	// preVoteLifetime is how long a pre-vote counts after it arrives.
 	preVoteLifetime = 3 * ResendInterval
-	// requestInterval paces a candidate's requests, and a primary's TimeoutNow.
+	// requestInterval is the longest interval between a candidate's requests, and paces a primary's TimeoutNow.
 	requestInterval = 20 * time.Millisecond
 	// rankDelay is how much longer each rank waits before it runs. firstRankDelay replaces
 	// it while no client can be waiting, so that a new shard gets its preferred primary.

@@ -3,6 +3,7 @@ package election
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
@@ -38,11 +39,11 @@ func (e *Elector) HandleVoteRequest(v *View, candidate string, request VoteReque
 }
 
 // GrantVote takes Actions.Promise once the node has raised its promise.
-func (e *Elector) GrantVote(promise *Promise) {
+func (e *Elector) GrantVote(v *View, promise *Promise) {
 	if e.vote = promise.Vote; promise.campaign != nil {
 		e.campaign = promise.campaign
 	}
-	e.ObserveCandidate()
+	e.ObserveCandidate(v)
 }
 
 // GetVote returns this node's vote.
@@ -82,7 +83,7 @@ func (e *Elector) AdvanceCampaign(v *View, isCopying bool) (actions Actions) {
 	if c.MeasureStall(v.Now, copiedCount) >= timeout || v.NeedsSnapshot {
 		return e.AbandonCampaign(v, fmt.Sprintf("no primary established with votes from %v", durability.ListIDs(c.Votes.ListMembers())))
 	}
-	if c.resend.TryAcquire(v.Now, requestInterval) {
+	if c.resend.TryAcquire(v.Now, e.getVoteRequestInterval()) {
 		// It asks the voters of its own log, and those that the logs of others name.
 		for _, id := range c.ListVoters(append(v.ListVoters(), c.preVoters...)) {
 			request := c.Request
@@ -92,6 +93,12 @@ func (e *Elector) AdvanceCampaign(v *View, isCopying bool) (actions Actions) {
 		c.Comparison.Retry()
 	}
 	return actions
+}
+
+// getVoteRequestInterval spaces the requests, which are the candidate's heartbeat. A voter may
+// know a shorter timeout than the candidate does, so the interval does not depend on lastTimeout.
+func (e *Elector) getVoteRequestInterval() time.Duration {
+	return min(e.backoff.Scale(e.timeouts.ElectionTimeout/HeartbeatsPerTimeout, requestInterval), requestInterval)
 }
 
 // isCampaignAwaitingDisks reports whether a vote that the campaign lacks waits for a slow write (E16).

@@ -84,7 +84,7 @@ func (r *Replica) applyElection(actions election.Actions) {
 	}
 	if promise := actions.Promise; promise != nil {
 		r.raisePromise(promise.Vote.Request.Epoch)
-		r.elector.GrantVote(promise)
+		r.elector.GrantVote(r.getElectionView(), promise)
 	}
 }
 

@@ -57,6 +57,8 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 func (r *Replica) handleHeartbeat(heartbeat Heartbeat) {
 	if state, isFollowing := r.upstream.GetLeaderState(); isFollowing && state.LeaderEpoch == heartbeat.Epoch {
 		r.observeHeartbeat(state)
+	} else if heartbeat.Epoch == r.state.PromisedEpoch && r.elector.IsAwaitingFirstCommit() {
+		r.elector.ObserveCandidate(r.getElectionView())
 	}
 }
 

@@ -216,7 +216,11 @@ func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }
 // announce tells the selected voters who leads the promised epoch.
 func (r *Replica) announce(isSelected func(id string) bool) {
 	l := r.leadership
-	announcement := Announcement{Epoch: l.epoch, Record: r.record, History: r.log.History(), NeedsVoters: true, RequestsFailover: r.elector.GetHeartbeat().RequestsFailover}
+	heartbeat := r.elector.GetHeartbeat()
+	announcement := Announcement{
+		Epoch: l.epoch, Record: r.record, History: r.log.History(), NeedsVoters: true,
+		RequestsFailover: heartbeat.RequestsFailover, Timeout: heartbeat.Timeout,
+	}
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {
 			r.send(id, Message{Announcement: &announcement})

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -99,4 +101,6 @@ type Announcement struct {
 	// NeedsVoters is always true. Without it, a moved voter that supports only format version 2 stops acknowledging.
 	NeedsVoters      bool
 	RequestsFailover bool `cbor:"IsAbdicating"`
+	// Timeout is the one that the leader states on its streams.
+	Timeout time.Duration `cbor:",omitempty"`
 }

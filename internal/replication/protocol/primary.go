@@ -21,7 +21,7 @@ func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	next := r.changeMembership(r.chooseFirstConfiguration())
 	r.primary = primaryState{previous: previous, isSwitchover: r.elector.GetCampaign().TimeoutNow != nil}
-	r.elector.StartLeading()
+	r.elector.StartLeading(r.now)
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)
 	r.recordProgress()

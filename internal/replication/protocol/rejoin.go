@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/tree"
 )
 
@@ -31,13 +32,13 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 	}
 	r.raisePromise(announcement.Epoch)
 	if announcement.History.Last().Epoch != announcement.Epoch {
-		r.elector.ObserveCandidate() // The candidate is still copying.
+		r.elector.ObserveCandidate(r.getElectionView()) // The candidate is still copying.
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
 	r.leader.announcedUntil = r.now + tree.ParentTimeout
 	if !r.upstream.IsFollowingLeader() || announcement.RequestsFailover {
-		r.observeHeartbeat(tree.ParentState{RequestsFailover: announcement.RequestsFailover})
+		r.elector.ObserveAnnouncement(r.getElectionView(), election.Heartbeat{Timeout: announcement.Timeout, RequestsFailover: announcement.RequestsFailover})
 	}
 	// If the suffix cannot be discarded, the leader's refusal says what to do.
 	r.discardSuffix(announcement.Epoch, announcement.History)
@@ -46,7 +47,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 	if epoch > r.leader.epoch {
 		r.leader = leader{id: id, epoch: epoch}
-		r.elector.ObserveCandidate()
+		r.elector.ObserveCandidate(r.getElectionView())
 		if r.isVoter() {
 			r.upstream.ReturnToPlan() // During a slow election the voter may have begun to search.
 		}

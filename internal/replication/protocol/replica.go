@@ -318,7 +318,7 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	r.state.PromisedEpoch = epoch
 	r.copy, r.fork = nil, forkSearch{}
 	r.primary = primaryState{}
-	r.elector.ObservePromise()
+	r.elector.ObservePromise(r.getElectionView())
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil
 	}

@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -205,9 +206,11 @@ func TestUnusablePrimaryHandsOverToSlowVoter(t *testing.T) {
 	}, useOnlyVoters)
 }
 
-func TestSchedulingDelayDeposesNoContendedPrimary(t *testing.T) {
+func TestSchedulingDelayDeposesNoPrimaryOfContendedVoters(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.primary.service.IsContended = true
+		for _, voter := range s.nodes {
+			voter.service.WaitPercent = election.MaxWaitPercent
+		}
 		s.expectNoEvent(shard.EventEstablished, func() {
 			for range 20 {
 				s.runFor(300 * time.Millisecond)

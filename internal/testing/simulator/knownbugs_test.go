@@ -20,16 +20,6 @@ func runFailingScenario(t *testing.T, check string, script func(*scenario), edit
 	t.Skipf("expected failure: %v", err)
 }
 
-func TestSchedulingDelayDeposesNoPrimary(t *testing.T) {
-	runFailingScenario(t, "scenario", func(s *scenario) {
-		s.runFor(time.Second)
-		s.expectNoEvent(shard.EventEstablished, func() {
-			s.primary.pause(30 * time.Millisecond)
-			s.runFor(time.Second)
-		})
-	}, useOnlyVoters, useSteadyLoad)
-}
-
 // Each writer reaches only one voter, and reports to it while another one leads.
 func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
 	newScript := func(writerCount int) func(*scenario) {

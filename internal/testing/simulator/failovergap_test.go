@@ -1,0 +1,42 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
+)
+
+func TestContendedPrimaryWithHealthySuccessorsIsReplacedAtOnce(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.service.WaitPercent, s.others[0].service.WaitPercent = election.MaxWaitPercent, election.MaxWaitPercent
+		s.runFor(time.Second)
+		s.primary.pause(100 * time.Millisecond)
+		s.expectWriteWithin(35 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+func TestFailureOfWinnerCostsOneMoreShortTimeout(t *testing.T) {
+	for _, kind := range []shard.EventKind{shard.EventPrimaryLost, shard.EventRevoked, shard.EventFailover} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.runFor(time.Second)
+				failedAt := s.now
+				s.interruptAtEvent(kind, s.primary.powerOffIndefinitely, (*node).powerOffIndefinitely)
+				s.expectWriteWithin(failedAt + 70*time.Millisecond - s.now)
+			}, useOnlyVoters, useSteadyLoad)
+		})
+	}
+}
+
+func TestOneStalledVoterMakesNoWriteLate(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.runFor(time.Second)
+		for range 30 {
+			drawElement(s.random, s.getPrimary(), drawElement(s.random, s.nodes...)).pause(s.drawDuration(10*time.Millisecond, 100*time.Millisecond))
+			s.expectWriteWithin(40 * time.Millisecond)
+			s.runFor(300 * time.Millisecond)
+		}
+	}, useOnlyVoters, useSteadyLoad)
+}
