@@ -159,13 +159,15 @@ func TestLateMarkStoreIsAskedBeforeElection(t *testing.T) {
 		s.runFor(4 * time.Second)
 		s.waitUntilIdle(s.primary) // Otherwise the rollback could leave a write with one copy.
 		s.primary.powerOffIndefinitely()
-		markStore.powerOffIndefinitely()
+		markStore.losePower(0)
 		s.network.heal()
+		// The node answers only the query for a later history, without which the voter inherits nothing (G4).
+		s.network.interceptMessage = func(from, _ *node, _ protocol.Message) bool { return from == markStore }
 		voter.replaceDisk(voter.image.root, 0)
 		s.runFor(20 * time.Second)
 		s.expect(len(voter.getStatus().Inherited) > 0, "the store's outdated marks accept the old disk")
 		s.expectNoEvent(shard.EventEstablished, func() {
-			markStore.restorePower()
+			s.network.heal()
 			s.runFor(5 * time.Second)
 		})
 		s.expectRecovery()
