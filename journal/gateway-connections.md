@@ -24,4 +24,7 @@ The token also removed the tie between a watch and one attempt of a stream from 
 
 **The handover.** A full primary counts the connections that would follow the role: those of gateways, and those that have sent it a request for the primary. If they are half of its limit, it only warns.
 
-**Tests.** `TestConnectionsToNodesAreBoundedWhateverClientsSend`, `TestEndlessPipelinesDoNotKeepTheirUpstreams`, `TestFullPrimaryNeedsHandoverOnlyForConnectionsThatWouldStay`.
+**Result.** With 40 gateways of 80 clients against `max_connections: 800`, where each client holds a watch and alternates range reads and payments, no request failed and no watch was aborted (one run).
+`TestPooledClientsOfGatewaysDoNotFillThePrimary` is that at a tenth of the size, and fails without the bound.
+
+**Other tests.** `TestConnectionsToNodesAreBoundedWhateverClientsSend`, `TestEndlessPipelinesDoNotKeepTheirUpstreams`, `TestFullPrimaryNeedsHandoverOnlyForConnectionsThatWouldStay`.

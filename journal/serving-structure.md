@@ -19,3 +19,14 @@ Whether a request is large shows only once its values are fetched, or once an in
 One difference stayed as an option: a gateway's client may always hold 32 KiB, because replies that it cannot predict can exhaust its budget.
 
 The two queues of requests in flight were not merged. The gateway's has several shards, lent connections and timeouts that restart; a former primary's has one shard, and redirects what it has not sent. They share `SendOrder`, the rule that decides whether a retry keeps the order, and the `Output`.
+
+**Cost.** None was measurable, on a shared machine whose load average was 25 to 68. Runs alternated between the commit before the guards were deleted and the one after this change.
+
+| Measurement | Before | After |
+|---|---|---|
+| `BenchmarkServe`, pipelined payments, ns (median and range of 6) | 1,370 (1,060 to 1,493) | 1,410 (1,356 to 1,570) |
+| Unpipelined payments | 11,230 (9,893 to 11,790) | 11,350 (10,606 to 12,327) |
+| Small `GET` | 758 (716 to 785) | 691 (565 to 791) |
+| Share of a profile in `server` and `frontend`: pipelined, unpipelined | 7.3%, 4.5% | 7.5%, 3.8% |
+| Gateway on one core, payments a second (3 runs) | 141,000 to 148,000 | 128,000 to 220,000 |
+| Its processor time for 4 s at 15,000 a second | 1.74 to 1.93 s | 1.75 to 2.05 s |

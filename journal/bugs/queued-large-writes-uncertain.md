@@ -24,3 +24,19 @@ The gateway cannot shorten that: the two cases look the same to it until the key
 within 1.2 s or its answer did not count. The last three runs logged the probes, and had no such error.
 
 Another tester (a model) got `UNAVAILABLE` and `UNCERTAIN` from a gateway for ten concurrent pipelines of 40,000 `INCR` on saturated cores, without a fault, in 2 of 7 runs. That was not traced.
+
+## Deep pipelines on saturated cores
+
+**Reproduced** with the cluster and the gateway on two cores beside six busy loops: in each of 4 runs, over half of the 400,000 `INCR` failed. The primary refused 1,050,000 of the 1,840,000 requests that it read, for their deadline or for following such a one.
+
+**Cause.** Congestive collapse. The gateway sent 8,192 requests of each client at once, and the node needed longer than their lease of 500 ms to reach them. It refused them and all behind them, and the repeats expired in the same way.
+
+| Requests in flight for each client | Failed runs | Refusals | Seconds for a run |
+|---|---|---|---|
+| 8,192 | 4 of 4 | 1,050,000 | 16 to 22 |
+| 256 | 0 of 2 | 0 | 16 to 17 |
+| A window from 128 to 8,192 that follows the queueing delay | 0 of 4 | 7,300 | 21 to 23 |
+
+The window was chosen, because 256 would limit a client to 1,800 requests a second where a commit takes 140 ms. It compares each latency with the least one, so a long link does not shrink it.
+The runs shared a busy machine, so their durations are not comparable. Without the busy loops, the gateway's capacity was 118,000 to 144,000 payments a second before, and 124,000 to 182,000 after, in three alternating runs.
+`TestDeepPipelineSucceedsOnSlowNode` was seen to fail without the window. The errors beside large writes were not reproduced, and stay a known issue.

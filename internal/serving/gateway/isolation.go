@@ -28,6 +28,7 @@ type shardState struct {
 	// current has all of the client's operations in flight, which order counts. It is nil if there are none.
 	current *upstream
 	order   frontend.SendOrder
+	window  sendWindow
 	// repeatedCount counts the reads at the start of unsent that a shared upstream has given back, until none is in flight.
 	repeatedCount int
 	// loan is set while acceptLoan submits to it. hasReply is set once current has answered.
@@ -68,11 +69,15 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 		state.current = p.upstreams.acquireShared(key)
 	case current.class < key.class || current.identity != key.identity || current.isRetired.Load():
 		return false
+	case current.class == classDedicated && state.order.Count >= state.window.getSize():
+		return false
 	case current.class == classDedicated && state.hasReply && p.upstreams.listLenders()[next.shard].hasWaiters.Load():
 		return false // An endless pipeline must not keep the loan.
 	}
 	state.order.Add(&next.Request)
-	next.upstream = state.current
+	if next.upstream = state.current; next.upstream.class == classDedicated {
+		next.submittedAt = time.Now()
+	}
 	next.upstream.Submit(next.Request.Request)
 	return true
 }

@@ -31,8 +31,10 @@ type operation struct {
 	// size is what the client's account holds for the operation.
 	size int
 	// upstream is nil until the operation is submitted.
-	upstream   *upstream
-	isFinished bool
+	upstream *upstream
+	// submittedAt is set for a dedicated upstream.
+	submittedAt time.Time
+	isFinished  bool
 }
 
 func newOperation() *operation {

@@ -218,6 +218,7 @@ func (p *pipeline) recordProgressLocked(answered *operation) {
 	}
 	if answered.upstream.class == classDedicated {
 		p.upstreams.listLenders()[answered.shard].answeredAt.Store(now)
+		state.window.recordReply(now.Sub(answered.submittedAt))
 	}
 }
 
@@ -246,6 +247,7 @@ func (p *pipeline) releaseUpstreamLocked(finished *operation) {
 		return
 	}
 	if state.current, state.repeatedCount, state.hasReply = nil, 0, false; used.class == classDedicated {
+		state.window.restart()
 		p.upstreams.endLoan(used)
 	} else {
 		used.release()
