@@ -119,9 +119,10 @@ type Step struct {
 	Changes []string `json:"changes,omitempty"`
 	// Detail says what a running step waits for, or why it failed.
 	Detail string `json:"detail,omitempty"`
-	// Epoch is the shard's epoch when the step was planned. A switchover is
-	// complete once a later epoch is published, so it is never repeated.
-	Epoch gtid.Epoch `json:"epoch"`
+	// Epoch and Primary are the shard's when the step was planned. A switchover is
+	// complete once another primary of a later epoch is published, so it is never repeated.
+	Epoch   gtid.Epoch `json:"epoch"`
+	Primary string     `json:"primary,omitempty"`
 	// StoreID is the shard's store identity when the step was planned. A recovery replaces it.
 	StoreID string `json:"store_id,omitempty"`
 	// Successor is the planned primary, if the step changes it.

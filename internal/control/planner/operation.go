@@ -67,7 +67,7 @@ var operations = map[adminapi.Kind]Operation{
 	},
 	adminapi.KindSwitchover: {
 		reportsSuccessor: true,
-		buildStages:      func(in stageInput) []Stage { return []Stage{buildSwitchover(in.To, in.step.Epoch, in.getCost)} },
+		buildStages:      func(in stageInput) []Stage { return []Stage{buildSwitchover(in.To, in.step, in.getCost)} },
 		addIntents: func(request adminapi.Request, i *intents) {
 			if request.To != "" {
 				i.setOnShard("primary", request.To)
@@ -91,7 +91,7 @@ var operations = map[adminapi.Kind]Operation{
 			if in.step.Successor == "" {
 				return []Stage{buildRebalance()}
 			}
-			return []Stage{buildSwitchover(in.step.Successor, in.step.Epoch, in.getCost), buildRebalance()}
+			return []Stage{buildSwitchover(in.step.Successor, in.step, in.getCost), buildRebalance()}
 		},
 	},
 	adminapi.KindReaddress: {

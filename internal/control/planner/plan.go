@@ -87,7 +87,7 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.
 	steps := make([]adminapi.Step, 0, len(shards))
 	var refusals []error
 	for _, shard := range shards {
-		step := adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch, Successor: successors[shard.ID]}
+		step := adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch, Primary: shard.Record.Primary, Successor: successors[shard.ID]}
 		step.StoreID = shard.Record.StoreID
 		result, err := simulate(shard, buildStages(request, step, load.getCost))
 		if err != nil {

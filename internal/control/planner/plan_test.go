@@ -102,11 +102,15 @@ func TestStageWaitsForNodesAndNoticesLaterChange(t *testing.T) {
 
 func TestResumedSwitchoverIsNotRepeated(t *testing.T) {
 	shard := newShard(0)
-	stage := BuildStages(newSwitchover(""), adminapi.Step{Epoch: 1, Successor: "v4"})[0]
+	stage := BuildStages(newSwitchover(""), adminapi.Step{Epoch: 1, Primary: "v1", Successor: "v4"})[0]
 	if progress, err := stage.Check(shard); progress.Successor != "v4" || err != nil {
 		t.Errorf("Check() = %+v, %v; expected successor v4", progress, err)
 	}
-	shard.Record.PrimaryEpoch, shard.Record.Primary = 2, "v3"
+	shard.Record.PrimaryEpoch = 2
+	if progress, err := stage.Check(settle(shard)); progress.Successor != "v4" || err != nil {
+		t.Errorf("Check() after a canceled switchover = %+v, %v; expected successor v4", progress, err)
+	}
+	shard.Record.PrimaryEpoch, shard.Record.Primary = 3, "v3"
 	if progress, err := stage.Check(settle(shard)); progress != (Progress{}) || err != nil {
 		t.Errorf("Check() in a later epoch = %+v, %v; expected nothing pending", progress, err)
 	}

@@ -5,21 +5,22 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/election"
 )
 
 // successorCost ranks the voters that could become the primary, the lowest first.
 type successorCost func(topology.NodeSpec) int
 
-// buildSwitchover makes target the primary. Without a target it ends epoch,
-// which any later primary has done, so that a resumed operation switches once.
-func buildSwitchover(target string, epoch gtid.Epoch, getCost successorCost) Stage {
+// buildSwitchover makes target the primary. Without a target it replaces the primary of step, which any
+// later primary has done, so that a resumed operation switches once. A canceled switchover changes only the epoch.
+func buildSwitchover(target string, step adminapi.Step, getCost successorCost) Stage {
 	return Stage{chooseSuccessor: func(shard Shard) (string, error) {
 		switch {
-		case target == "" && shard.Record.PrimaryEpoch > epoch, target != "" && target == shard.Record.Primary:
+		case target == "" && shard.Record.PrimaryEpoch > step.Epoch && shard.Record.Primary != step.Primary, target != "" && target == shard.Record.Primary:
 			return "", nil
 		case target == "":
 			return shard.chooseSuccessor(matchNode(shard.Record.Primary), getCost)
@@ -38,18 +39,24 @@ func replacePrimary(isLeaving selector, getCost successorCost) func(Shard) (stri
 	}
 }
 
-// chooseSuccessor breaks ties for the voter that feeds the fewest nodes.
+// chooseSuccessor ranks the voters as a failover does, but by getCost first.
 func (s Shard) chooseSuccessor(isExcluded selector, getCost successorCost) (string, error) {
 	candidates := slices.DeleteFunc(s.listSuccessors(), isExcluded)
 	if len(candidates) == 0 {
 		return "", fmt.Errorf("no other voter can replace primary=%s: one must be promotable, not drained, current and in the ack set", s.Record.Primary)
 	}
-	if withSpace := slices.DeleteFunc(slices.Clone(candidates), s.hasFullDisk); len(withSpace) > 0 {
-		candidates = withSpace
+	describe := func(node topology.NodeSpec) shard.Peer {
+		return shard.Peer{ID: node.ID, Zone: node.Zone, Region: node.Region}
 	}
-	return slices.MinFunc(candidates, func(a, b topology.NodeSpec) int {
-		return cmp.Or(cmp.Compare(getCost(a), getCost(b)), cmp.Compare(s.countChildren(a.ID, ""), s.countChildren(b.ID, "")))
-	}).ID, nil
+	successors := make([]election.Successor, len(candidates))
+	for index, node := range candidates {
+		successors[index] = election.Successor{Peer: describe(node), IsMember: true, PlacementCost: getCost(node), ChildCount: s.countChildren(node.ID, "")}
+		if s.hasFullDisk(node) {
+			successors[index].Penalty = election.PenaltyUnusable
+		}
+	}
+	election.Succession{Previous: describe(s.Layout.Nodes[s.Record.Primary]), KeepsTies: true}.RankSuccessors(successors)
+	return successors[0].ID, nil
 }
 
 func (s Shard) hasFullDisk(node topology.NodeSpec) bool {

@@ -320,7 +320,7 @@ func buildRecoveryStages(target string, getCost successorCost) []Stage {
 	}
 	return []Stage{
 		{describePending: waitForNodes(matchNode(target), Shard.describePendingNode)},
-		buildSwitchover(target, 0, getCost),
+		buildSwitchover(target, adminapi.Step{}, getCost),
 	}
 }
 

@@ -25,6 +25,8 @@ type Successor struct {
 	// Last is the end of its log, if that is known.
 	Last     gtid.Sequence
 	IsMember bool
+	// PlacementCost is the planner's, which sees all shards. Voters leave it 0.
+	PlacementCost int
 	// ChildCount counts the relays and readers that the voter feeds.
 	ChildCount int
 }
@@ -36,10 +38,12 @@ type Succession struct {
 	Epoch    gtid.Epoch
 	// Preferred is the plan's choice of a first primary.
 	Preferred string
+	// KeepsTies leaves equal successors in their order, so that a dry run names the one that the operation chooses.
+	KeepsTies bool
 }
 
-// RankSuccessors orders successors, the best first (E9). Failovers, switchovers
-// and a slow primary all choose by it.
+// RankSuccessors orders successors, the best first (E9). Failovers, switchovers,
+// a slow primary and the planner all choose by it.
 func (s Succession) RankSuccessors(successors []Successor) {
 	minStalledPercent := 100
 	for _, voter := range successors {
@@ -47,7 +51,7 @@ func (s Succession) RankSuccessors(successors []Successor) {
 			minStalledPercent = min(minStalledPercent, voter.Condition.StalledPercent)
 		}
 	}
-	slices.SortFunc(successors, func(a, b Successor) int {
+	slices.SortStableFunc(successors, func(a, b Successor) int {
 		return slices.Compare(s.getSortKey(a, minStalledPercent), s.getSortKey(b, minStalledPercent))
 	})
 }
@@ -60,6 +64,7 @@ func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
 		countTrue(voter.IsBehind),
 		countTrue(voter.IsBehind) * -int(voter.Last),
 		int(voter.Penalty),
+		voter.PlacementCost,
 		countTrue(isFirst && voter.ID != s.Preferred),
 		countTrue(voter.Condition.IsCold),
 		countTrue(voter.ID == s.Previous.ID),
@@ -70,7 +75,7 @@ func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
 		countTrue(voter.Zone == s.Previous.Zone), // It may be failing with the primary.
 		voter.ChildCount,
 		// Shards that fail over together must not all choose the same host.
-		int(xxhash.Sum64String(fmt.Sprint(s.Epoch, voter.ID))),
+		countTrue(!s.KeepsTies) * int(xxhash.Sum64String(fmt.Sprint(s.Epoch, voter.ID))),
 	}
 }
 
