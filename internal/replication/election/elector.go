@@ -47,6 +47,8 @@ type Elector struct {
 	// hasPreVoted is true if this node's last PreVote was not a retraction.
 	hasPreVoted bool
 	resend      pacing.Pacer
+	// resumedAt is when this node's last stall ended.
+	resumedAt time.Duration
 	// campaignAt is when this node will run unless another does, or 0.
 	campaignAt time.Duration
 
@@ -68,6 +70,9 @@ func (e *Elector) Tick(v *View, elapsed time.Duration, service Service) (actions
 	// A late tick counts for little, so that this node's own stall is not another's silence.
 	interval := e.getHeartbeatInterval(v)
 	running, stalled := min(elapsed, interval*3/2), max(elapsed-interval-timerResolution, 0)
+	if stalled >= minStall {
+		e.resumedAt = v.Now
+	}
 	// No suspicion starts while something from the leader waits to be read.
 	if e.detector.GetTimeToSuspicion() > running || !v.HasUnreadMessage(v.Leader) {
 		e.detector.Tick(running)

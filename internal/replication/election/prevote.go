@@ -107,7 +107,13 @@ func (e *Elector) scheduleCampaign(v *View, winnableAt time.Duration, self Succe
 	if e.detector.IsSuspecting() {
 		start = max(start, v.Now+e.detector.GetRemaining())
 	}
-	return start + delay
+	// After its own stall a voter first reads what has arrived, since the election may be over. A campaign
+	// on old pre-votes would keep it from following the winner. Endless stalls delay it only by FailureTimeout.
+	resumedAt := e.resumedAt
+	if v.GetTimeSinceTick() >= e.getHeartbeatInterval(v)+timerResolution+minStall {
+		resumedAt = v.getExactTime()
+	}
+	return max(start+delay, min(resumedAt+rankDelay, winnableAt+e.timeouts.FailureTimeout))
 }
 
 // mayRunDuringPause reports whether this voter must end a switchover that has left no primary. The target

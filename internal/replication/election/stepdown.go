@@ -22,6 +22,7 @@ const (
 	// For these it asks a target to run (E14). The first two name the primary itself.
 	reasonHigherPromise    // a promise to a failed candidate keeps a node from following
 	reasonFailedSwitchover // a switchover's target has not run, and still could
+	reasonNotVoter         // it was elected on an older plan than its present one
 	reasonUnreachable      // a writer cannot connect to it
 	reasonSlow
 )
@@ -58,6 +59,8 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 	case e.highestEpoch > v.PromisedEpoch:
 		decision = stepDown{reason: reasonHigherPromise, target: v.getID()}
 	case v.Plan.FailoverPaused:
+	case v.Self.ID != "" && v.Self.Role != shard.RoleVoter:
+		decision = stepDown{reason: reasonNotVoter, target: e.chooseSuccessor(v, leadership)}
 	case l.writerProxy != "":
 		decision = stepDown{reason: reasonUnreachable, target: l.writerProxy}
 	case l.slowness.IsDue(e.getLatencyLimit(v)):
@@ -79,7 +82,7 @@ func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
 	case reasonNoQuorum, reasonBlocked, reasonTransferLate:
 		e.health.Penalize(PenaltyFailed, v.Now+RecoveryDuration) // Its longer log would get this node elected again.
 		return
-	case reasonHigherPromise, reasonFailedSwitchover:
+	case reasonHigherPromise, reasonFailedSwitchover, reasonNotVoter:
 	case reasonUnreachable:
 		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s has a client that could not connect for duration=%s", next.target, v.Now-l.writerUnreachableAt)
 		l.writerUnreachableAt = v.Now // The target may not run.

@@ -23,6 +23,8 @@ const (
 	firstRankDelay = 250 * time.Millisecond
 	// lateRankDelay replaces it for a voter that is behind, or would serve no payment.
 	lateRankDelay = 60 * time.Millisecond
+	// minStall is the least pause of a process within which others may finish an election.
+	minStall = 5 * time.Millisecond
 	// busyDuration is how long after each write the election timeout applies.
 	busyDuration = time.Second
 	// penaltyDuration is how long a failed candidate or a slow primary keeps its penalty.

@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,11 +40,7 @@ func (e *Elector) StartSwitchover(v *View, target string) (string, error) {
 		return "", fmt.Errorf("another switchover from epoch=%d is still running", v.PromisedEpoch)
 	}
 	leadership := v.GetLeadership()
-	isEligible := func(f Follower) bool { return checkSuccessor(v, leadership, f.Member.ID) == nil }
-	if successors := e.rankFollowers(v, leadership, isEligible); target == "" && len(successors) > 0 {
-		target = successors[0].ID
-	}
-	if target == "" {
+	if target = cmp.Or(target, e.chooseSuccessor(v, leadership)); target == "" {
 		return "", fmt.Errorf("no promotable voter is within max_lag=%s of the primary", leadership.MaxLag)
 	}
 	if err := checkSuccessor(v, leadership, target); err != nil {
@@ -54,6 +51,15 @@ func (e *Elector) StartSwitchover(v *View, target string) (string, error) {
 	}
 	e.leader.transfer = &transfer{target: target, drainedBy: v.Now + e.timeouts.DrainTimeout, isSwitchover: true}
 	return target, nil
+}
+
+// chooseSuccessor returns the best voter that could take over without delay, or "".
+func (e *Elector) chooseSuccessor(v *View, leadership Leadership) string {
+	successors := e.rankFollowers(v, leadership, func(f Follower) bool { return checkSuccessor(v, leadership, f.Member.ID) == nil })
+	if len(successors) == 0 {
+		return ""
+	}
+	return successors[0].ID
 }
 
 // ListMissingMembers returns the IDs of the members that are not present.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 func TestContendedPrimaryWithHealthySuccessorsIsReplacedAtOnce(t *testing.T) {
@@ -38,5 +39,25 @@ func TestOneStalledVoterMakesNoWriteLate(t *testing.T) {
 			s.expectWriteWithin(40 * time.Millisecond)
 			s.runFor(300 * time.Millisecond)
 		}
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+// The voter stalls with the pre-votes on their way, and resumes after the election.
+func TestStalledVoterRunsOnNoOldPreVotes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		stalled := s.others[0]
+		s.preferHostOf(stalled)
+		s.runFor(time.Second)
+		s.network.interceptMessage = func(from, _ *node, message protocol.Message) bool {
+			if message.PreVote != nil && from == stalled {
+				s.network.interceptMessage = nil
+				stalled.pause(50 * time.Millisecond)
+			}
+			return false
+		}
+		electionCount := s.countElections()
+		s.primary.powerOffIndefinitely()
+		s.expectNoEvent(shard.EventAbandoned, func() { s.runFor(time.Second) })
+		s.expect(s.countElections() == electionCount+1 && s.getPrimary() != stalled, "one other voter is elected")
 	}, useOnlyVoters, useSteadyLoad)
 }

@@ -69,3 +69,14 @@ func (s *scenario) startCampaign(candidate *node) {
 	record := s.store.record
 	candidate.deliverMessage(s.primary.id, protocol.Message{StoreID: record.StoreID, Origin: record.Origin, TimeoutNow: &election.TimeoutNow{Epoch: s.epoch}})
 }
+
+func TestPrimaryThatIsNoLongerVoterHandsOver(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.store.updatePlan(func(plan *shard.Plan) {
+			peer := &plan.Peers[s.primary.index]
+			peer.Role, peer.Promotable, peer.Parent = shard.RoleReader, false, s.others[0].id
+		})
+		s.waitUntil("a voter leads", func() bool { return s.getPrimary() != s.primary })
+		s.expectWrites()
+	})
+}
