@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 const (
@@ -50,8 +51,14 @@ func (n *node) openDirectory(path string) (err error) {
 	n.directory, err = datadir.Open(datadir.Options{
 		FS: stateFS{n.FS, &n.stateWaiter}, Path: path, ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Logger: n.Logger,
 	})
+	if err != nil {
+		return err
+	}
 	n.rebuilder = n.newRebuilder()
-	return err
+	if err := n.directory.RaiseFormatVersion(shard.MinFormatVersion); err != nil {
+		return errors.Join(err, n.directory.Close())
+	}
+	return nil
 }
 
 // openDisk opens the storage engine and a log that contains what it has applied.

@@ -22,7 +22,7 @@ const formatHoldKey = "format_hold"
 func (c *controller) activateFormat(ctx context.Context, shardView planner.Shard) error {
 	plane, layout := c.getControlPlane(), shardView.Layout
 	version, _ := planner.PlanFormat(shardView, plane.controllers, plane.isFormatHeld()) // Status shows the reason for a delay.
-	if version <= max(layout.FormatVersion, shard.FormatVersion1) {
+	if version <= max(layout.FormatVersion, shard.MinFormatVersion) {
 		return nil
 	}
 	layout.FormatVersion = version

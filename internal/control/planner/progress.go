@@ -100,8 +100,6 @@ func (s Shard) describePendingMove(node topology.NodeSpec) string {
 		return ""
 	case !health.Reachable:
 		return s.describeState(node.ID)
-	case node.Role == shard.RoleVoter && parent != s.Record.Primary && s.isUpgrading() && health.Status.State == shard.StateStreaming:
-		return "" // A build without format version 3 has a voter either move or acknowledge.
 	case health.Status.Parent != parent:
 		return strings.TrimSuffix(fmt.Sprintf("%s streams from %s, not from %s: %s",
 			node.ID, cmp.Or(health.Status.Parent, "no parent"), cmp.Or(parent, "a primary"), health.Status.ParentError), ": ")
@@ -112,8 +110,6 @@ func (s Shard) describePendingMove(node topology.NodeSpec) string {
 	}
 	return ""
 }
-
-func (s Shard) isUpgrading() bool { return len(s.listNodeConflicts(shard.FormatVersion3)) > 0 }
 
 // DescribePendingDrain says what still depends on node, or returns "" if it can be switched off.
 func (s Shard) DescribePendingDrain(node topology.NodeSpec) string {

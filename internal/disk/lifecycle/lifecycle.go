@@ -57,7 +57,7 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 // recordDamage ends the incarnation, unless the seal says which frames it may have acknowledged (D2, D7).
 // Before format version 5, a rollback to an earlier release would drop that limit.
 func recordDamage(state *shard.DurableState, sealedEnd gtid.GTID, isKnown bool) {
-	if !isKnown || !state.SealsLog || state.UnsealedFrom > 0 || state.Election == nil || state.FormatVersion < shard.FormatVersion5 {
+	if !isKnown || !state.SealsLog || state.UnsealedFrom > 0 || state.Election == nil || !state.FormatVersion.GetFeatures().KeepsDamagedVote {
 		state.Incarnation = ""
 		return
 	}

@@ -179,7 +179,7 @@ func (g *Guard) chooseFence(state *shard.DurableState) string {
 	if state.IsSuperseded() { // It has promised an epoch in which it cannot vote.
 		return shard.FormatSupersededStoreID(state.PromisedEpoch)
 	}
-	if storeID := chooseFencedStoreID(origin, g.evidence.Proof.history); storeID != "" || state.FormatVersion >= shard.FormatVersion5 {
+	if storeID := chooseFencedStoreID(origin, g.evidence.Proof.history); storeID != "" || state.FormatVersion.GetFeatures().RequiresSignedRecovery {
 		return storeID
 	}
 	if record.StoreID != state.StoreID && record.Primary != "" && record.PrimaryEpoch.Generation() > origin.Epoch.Generation() {

@@ -11,7 +11,6 @@ import (
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 )
 
 // ATOMIC is a transaction in one command, which carries its own identity and conditions:
@@ -91,7 +90,7 @@ func runAtomic(e *execution, call *Call) error {
 	// Before version 5 a retry could reach a primary that calls ATOMIC an unknown command. Voters
 	// learn the version one by one, so the checks above must answer a retry at any version.
 	run := handler(runAtomicBody)
-	if version := e.transaction.FormatVersion(); version < shard.FormatVersion5 {
+	if version := e.transaction.FormatVersion(); !version.GetFeatures().HasAtomic {
 		run = newFailingHandler(newReplyError("%s, and this shard has format_version=%d; use MULTI or IDEMPOTENT until its upgrade is finished",
 			errorcode.AtomicUnsupportedText, version))
 	} else if payments.refusal != nil {

@@ -12,7 +12,6 @@ import (
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
@@ -51,20 +50,6 @@ func TestPaymentRecordsOfFormatVersion3(t *testing.T) {
 		connection.Store.PutRecord([]byte("{s}p1"), fmt.Appendf(nil, "\x06%c\x01\x03\x09\x01\x03\x01a\x03\x01b", status))
 		expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", expected+"...")
 	}
-}
-
-func TestFormatVersion2StoresNoNewStatus(t *testing.T) {
-	connection := newConnection()
-	connection.Store.Version = shard.FormatVersion2
-	expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
-	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}missing 1", "-NOACCOUNT to_key does not exist")
-	expectReply(t, connection, "MULTI", "+OK")
-	expectReply(t, connection, "TRANSFER {s}p2 {s}a {s}b 1", "+QUEUED")
-	expectReply(t, connection, "HSET {s}a field 1", "+QUEUED")
-	if reply := execute(t, connection, "EXEC"); errorcode.Classify(reply[1:]) != errorcode.OutcomeFailed {
-		t.Errorf("reply=%q, expected a failure that is not final", reply)
-	}
-	expectReply(t, connection, "EXISTS {s}p1 {s}p2", ":0")
 }
 
 func TestIdempotencyRecordsAreReclaimed(t *testing.T) {

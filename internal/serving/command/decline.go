@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/model/shard"
 )
 
 // paymentStatus is the stored outcome of a TRANSFER. Every failure that depends on
@@ -53,40 +52,13 @@ func findDeclineStatus(reply replyError) (status paymentStatus, found bool) {
 	return paymentOK, false
 }
 
-// getFormatVersion returns the first version whose builds can read a record with this status.
-func (s paymentStatus) getFormatVersion() shard.FormatVersion {
-	switch {
-	case s >= paymentFutureID:
-		return shard.FormatVersion4
-	case s > paymentInsufficient:
-		return shard.FormatVersion3
-	default:
-		return 0
-	}
-}
-
 // declinePayment makes every later attempt of the payment of call fail, and returns the reply
 // for status. state is from findPayment, and not paid.
 func (e *execution) declinePayment(call *Call, state paymentKeyState, status paymentStatus) replyError {
-	switch key := call.operands[paymentKeyIndex]; {
-	case state.obstacle == paymentWrongType:
-		e.putOccupiedKey(key, e.newPaymentRecord(call, status))
-		return e.getOccupiedKeyReply(status)
-	case e.transaction.FormatVersion() < status.getFormatVersion():
-		// Every build refuses a key with a digest, although as EXPIRED and not with this reply.
-		e.markModified(key)
-		e.transaction.ExpireRecord(key)
-		return status.getReply().trimFinalSuffix()
-	default:
+	if state.obstacle == paymentWrongType {
+		e.putOccupiedKey(call.operands[paymentKeyIndex], e.newPaymentRecord(call, status))
+	} else {
 		e.putPayment(call, state, status)
-		return status.getReply()
-	}
-}
-
-// getOccupiedKeyReply claims finality only once no build that ignores putOccupiedKey can become the primary.
-func (e *execution) getOccupiedKeyReply(status paymentStatus) replyError {
-	if e.transaction.FormatVersion() < shard.FormatVersion4 {
-		return status.getReply().trimFinalSuffix()
 	}
 	return status.getReply()
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 )
 
 // A fence keeps the writes that a sender has given up on from executing after its later
@@ -46,9 +45,6 @@ func appendFenceKey(buffer []byte, index uint16) []byte {
 
 // runFence replies with the fence's new value.
 func runFence(e *execution, call *Call) error {
-	if e.transaction.FormatVersion() < shard.FormatVersion3 {
-		return errSessionFormat
-	}
 	stored, err := e.getFence(call.fence.index)
 	if err == nil && call.fence.value > stored {
 		stored, e.hasWritten = min(call.fence.value, stored+maxFenceStep), true

@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
@@ -28,16 +27,38 @@ func formatTimedKey(keyTime time.Time) string {
 	return fmt.Sprintf("{s}%08x-%04x-7000-8000-000000000000", keyTime.UnixMilli()>>16, keyTime.UnixMilli()&0xffff)
 }
 
+// removeRequestDigest gives the IDEMPOTENT record at recordKey the layout from before format version 4.
+func removeRequestDigest(store *commandtest.Store, recordKey string) {
+	var fields [4]uint64 // The fingerprint, the RESP version with its flag, and the GTID.
+	remaining := store.Elements[recordKey]
+	for index := range fields {
+		var size int
+		fields[index], size = binary.Uvarint(remaining)
+		remaining = remaining[size:]
+	}
+	fields[1] = uint64(resp.Version2)
+	var record []byte
+	for _, field := range fields {
+		record = binary.AppendUvarint(record, field)
+	}
+	const digestSize = 16
+	store.Elements[recordKey] = append(record, remaining[digestSize:]...)
+}
+
+const recordKey = "\x02\x00\x00\x00\x00\x00\x00\x00\x01id"
+
 func TestReplayedDeclineStoresNothingUnderAnInvalidKey(t *testing.T) {
-	for version, expected := range map[shard.FormatVersion]string{shard.FormatVersion3: "INSUFFICIENT", shard.FormatVersion4: "CONFLICT"} {
+	for hasDigest, expected := range map[bool]string{false: "INSUFFICIENT", true: "CONFLICT"} {
 		connection := newConnection()
-		connection.Store.Version = version
 		connection.Store.Configure(command.Settings{RequiresTimedKeys: true})
 		expectReply(t, connection, "MSET {s}a 0 {s}b 0", "+OK")
 		expectReply(t, connection, "IDEMPOTENT {s} 1 id TRANSFER "+formatTimedKey(connection.Store.Now.Latest)+" {s}a {s}b 1", "-INSUFFICIENT ...")
+		if !hasDigest {
+			removeRequestDigest(connection.Store, recordKey)
+		}
 
 		// The record takes the fingerprint of the next request, as if the two collided.
-		const invalid, recordKey = "transfer {s}invalid {s}a {s}b 1", "\x02\x00\x00\x00\x00\x00\x00\x00\x01id"
+		const invalid = "transfer {s}invalid {s}a {s}b 1"
 		var fingerprint uint64
 		for argument := range strings.FieldsSeq(invalid) {
 			fingerprint = xxh3.HashStringSeed(argument, fingerprint)
@@ -50,12 +71,11 @@ func TestReplayedDeclineStoresNothingUnderAnInvalidKey(t *testing.T) {
 	}
 }
 
-func TestIdempotencyRecordOutlastsFormatActivation(t *testing.T) {
+func TestIdempotencyRecordWithoutDigestAnswersRetry(t *testing.T) {
 	connection := newConnection()
-	for _, version := range []shard.FormatVersion{shard.FormatVersion3, shard.FormatVersion4} {
-		connection.Store.Version = version
-		expectReply(t, connection, "IDEMPOTENT a 1 id INCR a", "*2 :1 0:1:2")
-	}
+	expectReply(t, connection, "IDEMPOTENT a 1 id INCR a", "*2 :1 0:1:2")
+	removeRequestDigest(connection.Store, recordKey)
+	expectReply(t, connection, "IDEMPOTENT a 1 id INCR a", "*2 :1 0:1:2")
 }
 
 func TestReplyLimitAtPaymentIsFinal(t *testing.T) {
@@ -78,26 +98,14 @@ func TestAbortedPaymentIsNotReportedAsExecuted(t *testing.T) {
 }
 
 func TestFuturePaymentIDIsDeclinedForGood(t *testing.T) {
-	for version, expected := range map[shard.FormatVersion]string{shard.FormatVersion3: "-EXPIRED ...", shard.FormatVersion4: "-ERR the UUIDv7 of payment_key ..."} {
-		connection := newConnection()
-		connection.Store.Version = version
-		connection.Store.Configure(command.Settings{RequiresTimedKeys: true})
-		expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
-		keyTime := connection.Store.Now.Latest.Add(11 * time.Minute)
-		payment := "TRANSFER " + formatTimedKey(keyTime) + " {s}a {s}b 1"
-		expectReply(t, connection, payment, "-ERR the UUIDv7 of payment_key ...")
-		connection.Store.SetTime(keyTime)
-		expectReply(t, connection, payment, expected)
-	}
-}
-
-func TestFailedPaymentNeverPaysAtFormatVersion2(t *testing.T) {
 	connection := newConnection()
-	connection.Store.Version = shard.FormatVersion2
-	expectReply(t, connection, "SET {s}a 10", "+OK")
-	expectReply(t, connection, "TRANSFER {s}p {s}a {s}b 1", "-NOACCOUNT ...")
-	expectReply(t, connection, "SET {s}b 0", "+OK")
-	expectReply(t, connection, "TRANSFER {s}p {s}a {s}b 1", "-EXPIRED ...")
+	connection.Store.Configure(command.Settings{RequiresTimedKeys: true})
+	expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
+	keyTime := connection.Store.Now.Latest.Add(11 * time.Minute)
+	payment := "TRANSFER " + formatTimedKey(keyTime) + " {s}a {s}b 1"
+	expectReply(t, connection, payment, "-ERR the UUIDv7 of payment_key ...")
+	connection.Store.SetTime(keyTime)
+	expectReply(t, connection, payment, "-ERR the UUIDv7 of payment_key ...")
 }
 
 func TestAbortNamesTheLegThatHasTheDecline(t *testing.T) {

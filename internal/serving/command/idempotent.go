@@ -11,7 +11,6 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 )
 
 // IDEMPOTENT and ATOMIC store each request's reply in an element, in the same transaction
@@ -162,11 +161,8 @@ func (e *execution) reserveStoredReply(size int) error {
 
 func (e *execution) putIdempotencyRecord(key idempotencyKey, reply []byte) {
 	record := binary.AppendUvarint(e.writeBuffer[:0], key.fingerprint)
-	if version := uint64(max(e.reply.Version, resp.Version2)); e.transaction.FormatVersion() < shard.FormatVersion4 {
-		record = appendGTID(binary.AppendUvarint(record, version), e.gtid)
-	} else {
-		record = append(appendGTID(binary.AppendUvarint(record, version|digestFlag), e.gtid), key.digest[:]...)
-	}
+	version := uint64(max(e.reply.Version, resp.Version2))
+	record = append(appendGTID(binary.AppendUvarint(record, version|digestFlag), e.gtid), key.digest[:]...)
 	record = append(record, reply...)
 	e.hasWritten = true
 	e.transaction.PutElement(key.appendRecordKey(e.elementKeyBuffer[:0]), record)

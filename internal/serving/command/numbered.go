@@ -10,7 +10,6 @@ import (
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 )
 
 // A numbered session makes any request safe to re-send, without a clock
@@ -35,8 +34,6 @@ const (
 	maxFullDiskReplySize  = 64
 	maxFullDiskReplyIndex = 16
 )
-
-const errSessionFormat = replyError("ERR sessions need format_version=3; finish the upgrade of this shard")
 
 // requestNumber holds the parameters of CASCADE.NUMBERED. It is zero for any other call.
 type requestNumber struct {
@@ -96,9 +93,6 @@ func (n requestNumber) appendReplyKey(buffer []byte) []byte {
 
 // runOpenSession handles CASCADE.SESSION. The id contains the transaction's sequence, so it is never reused.
 func runOpenSession(e *execution, call *Call) error {
-	if e.transaction.FormatVersion() < shard.FormatVersion3 {
-		return errSessionFormat
-	}
 	evicted, index, err := e.chooseSessionEntry()
 	if err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
@@ -57,12 +56,6 @@ func TestNumberDoesNotPassThePaymentsGuard(t *testing.T) {
 	expectReply(t, connection, openSession(t, connection)+"1 1 HINCRBY h f 100", "-NOPERM 'hincrby' has no request id...")
 }
 
-func TestSessionsNeedFormatVersion3(t *testing.T) {
-	connection := newConnection()
-	connection.Store.Version = shard.FormatVersion2
-	expectReply(t, connection, "CASCADE.SESSION", "-ERR sessions need format_version=3...")
-}
-
 func TestNewSessionsEvictUnusedOnes(t *testing.T) {
 	const tableSize, sessionCount = 1 << 16, 20
 	connection := newConnection()
@@ -91,8 +84,6 @@ func TestFenceValidatesItsArguments(t *testing.T) {
 	for _, arguments := range []string{"0 1", "65536 1", "1 -1", "x 1"} {
 		expectReply(t, connection, "CASCADE.FENCE "+arguments, "-ERR fence_index must be from 1 to 65535...")
 	}
-	connection.Store.Version = shard.FormatVersion2
-	expectReply(t, connection, "CASCADE.FENCE 1 1", "-ERR sessions need format_version=3...")
 }
 
 func TestSessionBelongsToItsAccount(t *testing.T) {

@@ -2,8 +2,6 @@ package command
 
 import (
 	"time"
-
-	"example.com/cascade/internal/model/shard"
 )
 
 // A payment key that ends in a UUIDv7 holds its own time, which a retry cannot change.
@@ -28,7 +26,7 @@ func (e *execution) checkNewPaymentKey(call *Call, isOccupied bool) (paymentStat
 	case err != nil:
 		return paymentOK, err
 	case wasDeclined:
-		return paymentOK, e.getOccupiedKeyReply(paymentWrongType)
+		return paymentOK, paymentWrongType.getReply()
 	case isOccupied:
 		return paymentWrongType, nil
 	case e.primary.RequiresTimedKeys && time.UnixMilli(int64(operands.keyTime)).Sub(e.transaction.Clock().Latest) > maxClockLead:
@@ -36,8 +34,4 @@ func (e *execution) checkNewPaymentKey(call *Call, isOccupied bool) (paymentStat
 	default:
 		return paymentOK, nil
 	}
-}
-
-func (e *execution) writesTimedRecords() bool {
-	return e.primary.RequiresTimedKeys && e.transaction.FormatVersion() >= shard.FormatVersion3
 }

@@ -31,7 +31,7 @@ const (
 // on the data. getVersion returns the shard's format version, and is called only before a refusal.
 func (s *Session) RestrictToPayments(call *Call, getVersion func() shard.FormatVersion) error {
 	// The retry of a numbered request must get its stored reply, so only its execution checks it.
-	if err := call.checkIdentity(); err != nil && !call.isNumbered() && getVersion() >= shard.FormatVersion5 {
+	if err := call.checkIdentity(); err != nil && !call.isNumbered() && getVersion().GetFeatures().RequiresWriteIdentity {
 		if call.spec == watchSpec {
 			s.unwatch()
 			s.hasRefusedWatch = true
@@ -95,7 +95,7 @@ func (c *Call) isCumulative() bool {
 
 // checkLateIdentity refuses a request that RestrictToPayments has admitted before the node knew format version 5.
 func (e *execution) checkLateIdentity(call *Call) error {
-	if !e.isRestricted || call.spec == transferSpec || !call.IsWrite() || e.transaction.FormatVersion() < shard.FormatVersion5 {
+	if !e.isRestricted || call.spec == transferSpec || !call.IsWrite() || !e.transaction.FormatVersion().GetFeatures().RequiresWriteIdentity {
 		return nil
 	}
 	return call.checkIdentity()

@@ -181,7 +181,7 @@ func (e *execution) putPayment(call *Call, state paymentKeyState, status payment
 	key := call.operands[paymentKeyIndex]
 	record := e.newPaymentRecord(call, status)
 	e.markModified(key)
-	if e.writesTimedRecords() && call.transfer.hasKeyTime && state.obstacle != paymentFutureID {
+	if e.primary.RequiresTimedKeys && call.transfer.hasKeyTime && state.obstacle != paymentFutureID {
 		e.transaction.PutTimedRecord(key, record.append(e.startValue(kindTimedPayment)))
 	} else {
 		e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))

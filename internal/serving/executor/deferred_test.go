@@ -3,12 +3,12 @@ package executor
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
@@ -94,10 +94,15 @@ func TestDeposedPrimaryRedirectsDeferredRequests(t *testing.T) {
 	})
 }
 
+func runWithoutStaging(t *testing.T, test func(f *fixture)) {
+	limits := getUnpacedLimits()
+	limits.minStagedSize = math.MaxInt
+	runWithLimits(t, limits, test)
+}
+
 func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
+	runWithoutStaging(t, func(f *fixture) {
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion2 }) // Nothing is staged.
 		largeValue := "SET {a} " + strings.Repeat("x", 2<<20)
 		for _, request := range []string{largeValue, largeValue, "MSET {a}from 10 {a}to 0"} {
 			f.newClient().submit(request).expectReplies("OK")
@@ -114,11 +119,10 @@ func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
 
 func TestPacingEndsBeforeTheDeadlineOfWrite(t *testing.T) {
 	const lease = 500 * time.Millisecond
-	runOnPrimary(t, func(f *fixture) {
+	runWithoutStaging(t, func(f *fixture) {
 		reply, _ := (&commandtest.Connection{Store: commandtest.NewStore()}).Execute("CASCADE.DEADLINE", "0")
 		reading, _ := strconv.ParseInt(strings.Trim(reply, ":\r\n"), 10, 64)
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion2 }) // Nothing is staged.
 		largeValue := "SET {a} " + strings.Repeat("x", 2<<20)
 		f.newClient().submit("MSET {a}from 10 {a}to 0").expectReplies("OK")
 		f.newClient().submit("TRANSFER {a}p1 {a}from {a}to 1")
@@ -133,9 +137,8 @@ func TestPacingEndsBeforeTheDeadlineOfWrite(t *testing.T) {
 }
 
 func TestPacingBoundsTheWaitOfEachRequest(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
+	runWithoutStaging(t, func(f *fixture) {
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion2 }) // Nothing is staged.
 		largeValue := "SET {a} " + strings.Repeat("x", 3<<20)
 		f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")
 		f.newClient().submit(largeValue).expectReplies("OK")

@@ -113,6 +113,8 @@ type limits struct {
 	frameSize     int
 	// payloadSize is the size above which no replica accepts a frame.
 	payloadSize int
+	// minStagedSize is the size from which writes are staged beside payments.
+	minStagedSize int
 }
 
 var defaultLimits = limits{
@@ -124,6 +126,7 @@ var defaultLimits = limits{
 	uncommittedSize: 8 << 20,
 	frameSize:       512 << 10,
 	payloadSize:     frame.MaxPayloadSize,
+	minStagedSize:   minStagedSize,
 	batchInterval:   3 * time.Millisecond,
 }
 

@@ -70,7 +70,8 @@ func (m ledgerModel) isBeforeHorizon(key modelKey) bool {
 }
 
 func (m ledgerModel) isStored(key modelKey) bool {
-	return m.entries[key].isPaid && (!m.entries[key].isTimed || !m.isBeforeHorizon(key))
+	entry := m.entries[key]
+	return (entry.isPaid || entry.wasInFuture) && (!entry.isTimed || !m.isBeforeHorizon(key))
 }
 
 // modelShard steps an executor on real storage. It is its own Replicator.
@@ -96,7 +97,7 @@ type modelShard struct {
 
 func startModelShard(t *rapid.T) *modelShard {
 	s := &modelShard{fs: vfs.NewMem(), directory: "/0", model: ledgerModel{entries: map[modelKey]modelEntry{}}}
-	s.progress.FormatVersion = shard.FormatVersion2
+	s.progress.FormatVersion = shard.MinFormatVersion
 	s.openEngine(t)
 	t.Cleanup(func() { requireNoError(t, s.engine.Close()) })
 	s.startPrimary(t, 0)
@@ -166,6 +167,8 @@ func (s *modelShard) expectPayment(t *rapid.T, key modelKey, group *Group) {
 	case entry.isString && !s.model.isBeforeHorizon(key):
 		entry.wasOccupied, expected = true, "-WRONGTYPE"
 		s.model.entries[key] = entry
+	case s.model.isStored(key) && !entry.isDigest && entry.wasInFuture:
+		expected = "-ERR the UUIDv7"
 	case s.model.isStored(key) && !entry.isDigest:
 		expected = "[duplicate"
 	case entry.isPaid || entry.wasInFuture || s.model.isBeforeHorizon(key):
@@ -177,7 +180,7 @@ func (s *modelShard) expectPayment(t *rapid.T, key modelKey, group *Group) {
 	case s.requiresTimedKeys && key.timeStep > s.clockStep+2:
 		s.model.entries[key], expected = modelEntry{wasInFuture: true}, "-ERR the UUIDv7"
 	default:
-		s.model.entries[key] = modelEntry{isPaid: true, isTimed: s.requiresTimedKeys && s.progress.FormatVersion >= shard.FormatVersion3}
+		s.model.entries[key] = modelEntry{isPaid: true, isTimed: s.requiresTimedKeys}
 	}
 	s.expectReply(t, group, expected)
 }
@@ -199,7 +202,7 @@ func (s *modelShard) deleteKey(t *rapid.T) {
 
 func (s *modelShard) setKey(t *rapid.T) {
 	key, expected := drawKey(t), "-IMMUTABLE"
-	if entry := s.model.entries[key]; !s.model.isStored(key) && !entry.wasInFuture {
+	if entry := s.model.entries[key]; !s.model.isStored(key) {
 		if entry.isDigest {
 			t.Skip("a deleted payment's key may stay immutable until storage has dropped its digest")
 		}
@@ -212,16 +215,14 @@ func (s *modelShard) setKey(t *rapid.T) {
 // advanceTimeHorizon stands for a primary with any clock and any retention.
 func (s *modelShard) advanceTimeHorizon(t *rapid.T) {
 	step := min(drawTimeStep(t), s.model.horizonStep+1)
-	if s.progress.FormatVersion >= shard.FormatVersion3 {
-		s.model.horizonStep = max(s.model.horizonStep, step)
-	}
+	s.model.horizonStep = max(s.model.horizonStep, step)
 	s.pipeline.AdvanceHorizons(writeset.Horizons{Time: writeset.KeyTime(getModelTime(step).UnixMilli())}, s.progress.Last)
 	s.stepExecutor()
 }
 
 func (s *modelShard) advanceSequenceHorizon(*rapid.T) {
 	for key, entry := range s.model.entries {
-		entry.isDigest = entry.isDigest || entry.isPaid && !entry.isTimed
+		entry.isDigest = entry.isDigest || (entry.isPaid || entry.wasInFuture) && !entry.isTimed
 		s.model.entries[key] = entry
 	}
 	s.pipeline.AdvanceHorizons(writeset.Horizons{Sequence: s.progress.Last}, s.progress.Last)
@@ -281,7 +282,7 @@ func (s *modelShard) startPrimary(t *rapid.T, frameCount int) {
 	}
 	s.requiresTimedKeys, s.clockStep = !rapid.Bool().Draw(t, "accepts_any_key"), modelTimeCount-drawTimeStep(t)
 	if !rapid.Bool().Draw(t, "holds_format") {
-		s.progress.FormatVersion = shard.FormatVersion3
+		s.progress.FormatVersion = shard.MaxFormatVersion
 	}
 	s.progress.LeaderEpoch, s.progress.Accepting = s.progress.LeaderEpoch+1, true
 	requireNoError(t, s.Propose(s.progress.LeaderEpoch, 0, 1, nil))

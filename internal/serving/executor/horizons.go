@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -75,7 +74,7 @@ func (p *pipeline) proposeHorizons() {
 		p.transaction.AdvanceHorizon(sequence)
 	}
 	horizon := p.overlay.timedRecords.limitHorizon(requested.Time, requested.archived)
-	if horizon > current.Time && p.progress.FormatVersion >= shard.FormatVersion3 {
+	if horizon > current.Time {
 		p.transaction.AdvanceTimeHorizon(horizon)
 	}
 	if p.transaction.Size() == 0 {

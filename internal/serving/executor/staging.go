@@ -3,7 +3,6 @@ package executor
 import (
 	"time"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -18,7 +17,7 @@ const (
 )
 
 func (p *pipeline) shouldStage(size int) bool {
-	return size >= minStagedSize && p.deferred.protectsPayments(p.now) && p.progress.FormatVersion >= shard.FormatVersion3 && p.checkSpace() == nil
+	return size >= p.limits.minStagedSize && p.deferred.protectsPayments(p.now) && p.checkSpace() == nil
 }
 
 // hasPartToStage reports whether the precomputed background request must not execute yet.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/serving/routing/routingtest"
@@ -127,7 +126,7 @@ func TestRepeatedReadPrecedesLaterWriteOfAnotherKey(t *testing.T) {
 
 func TestShardWithoutSessionsRepeatsOnlyIdempotentWrites(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
-		f.store.Version = shard.FormatVersion2
+		f.refusesSessions = true
 		client := f.connect()
 		f.injectFaults("EXEC", faultRefuse, faultNone, faultCloseAfterCommit, faultCloseAfterCommit)
 		client.expectReplies("SET {a}b 0;MULTI;INCR a;EXEC", "+OK +OK +QUEUED *1 :1")

@@ -44,6 +44,7 @@ const (
 
 // fixture is a gateway in front of two shards that share one in-memory store. The key "a" is in shard 1, and "b" in shard 0.
 type fixture struct {
+	refusesSessions bool
 	*routingtest.Cluster
 	t       *testing.T
 	sockets chan net.Conn
@@ -178,6 +179,9 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 		f.mutex.Unlock()
 		time.Sleep(delayDuration)
 		f.mutex.Lock()
+	}
+	if f.refusesSessions && (command[0] == "CASCADE.SESSION" || command[0] == "CASCADE.FENCE") {
+		return "-ERR refused\r\n"
 	}
 	reply, err := c.Execute(command...)
 	if err != nil { // The in-memory store never fails, so the request is fenced.

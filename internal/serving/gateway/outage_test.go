@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
@@ -176,16 +175,16 @@ func TestRecoveryEndsRefusalOfBacklog(t *testing.T) {
 	})
 }
 
-func TestTransactionFromBeforeActivationIsNotRefusedByFullDisk(t *testing.T) {
+func TestTransactionFromBeforeSessionIsNotRefusedByFullDisk(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
-		f.store.Version = shard.FormatVersion2
+		f.refusesSessions = true
 		client := f.connect()
 		client.expectReplies("MSET {a}from 1 a 0", "+OK")
 		f.injectFaults("EXEC", faultDropReplies, faultDiskFull)
 		time.AfterFunc(1200*time.Millisecond, func() { // The stream may ask for a session again.
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
-			f.store.Version = shard.FormatVersion3
+			f.refusesSessions = false
 			f.Publish(routingtest.Members[1].Address)
 		})
 		client.expectReplies("MULTI;TRANSFER {a}p {a}from a 1;EXEC", "+OK +QUEUED *1 *2 $9 duplicate")

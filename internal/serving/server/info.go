@@ -41,7 +41,7 @@ func runInfo(c *connection, operands [][]byte) {
 		{"Server", formatLines("redis_version", handshake.CompatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
 			"process_id", os.Getpid(), "uptime_in_seconds", int(s.memory.GetUptime().Seconds()), "node_id", s.options.NodeID,
 			"cascade_version", shard.CurrentBuild.Version, "max_format_version", shard.MaxFormatVersion,
-			"format_version", max(progress.FormatVersion, shard.FormatVersion1))},
+			"format_version", max(progress.FormatVersion, shard.MinFormatVersion))},
 		{"Clients", formatLines("connected_clients", s.connections.count(), "maxclients", s.connections.limit.Load(), "has_large_requests", hasLargeRequests)},
 		{"Memory", formatLines("mem_clients_normal", s.memory.Used(), "maxmemory_clients", s.options.BufferSize)},
 		// A replica that is catching up still redirects, so clients need not wait for it.

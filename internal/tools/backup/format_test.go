@@ -43,7 +43,7 @@ func TestRestoreKeepsFormatVersionOfBackup(t *testing.T) {
 		_, err = f.restore(options.FS, Target{})
 		require(t, err)
 		state, err := datadir.Layout{FS: options.FS, Path: options.Path}.ReadState()
-		if expected := max(version, shard.FormatVersion2); err != nil || state.FormatVersion != expected {
+		if expected := max(version, shard.MinFormatVersion); err != nil || state.FormatVersion != expected {
 			t.Errorf("restored format_version=%d with error %v, expected %d", state.FormatVersion, err, expected)
 		}
 	}

@@ -90,8 +90,8 @@ func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget
 	// The source may have had later epochs than its archive shows, and a token
 	// from them must not name a transaction of the restored history.
 	state := shard.DurableState{PromisedEpoch: p.highestEpoch.NextGeneration()}
-	// Only a controller activates a later version, because an operator may hold it. No shard runs below version 2.
-	state.FormatVersion = max(p.Generation.FormatVersion, shard.FormatVersion2)
+	// Only a controller activates a later version, because an operator may hold it.
+	state.FormatVersion = max(p.Generation.FormatVersion, shard.MinFormatVersion)
 	if !isInstalled {
 		if err := r.install(ctx, state); err != nil {
 			return Result{}, fmt.Errorf("restore data_directory=%s: %w", options.Path, err)

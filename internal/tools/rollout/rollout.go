@@ -14,6 +14,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/shard"
 )
 
 const (
@@ -104,6 +105,12 @@ func (r Rollout) Plan(ctx context.Context) (steps []Step, err error) {
 func (r Rollout) checkPlan(ctx context.Context, current observation, steps []Step) error {
 	if len(steps) == 0 {
 		return fmt.Errorf("no step has the controller or host name=%q", r.From)
+	}
+	for _, status := range current.shards {
+		if status.FormatVersion != 0 && status.FormatVersion < shard.MinFormatVersion {
+			return fmt.Errorf("shard=%d has format_version=%d, and this build runs only at format_version=%d or later; upgrade to 0.4.0 first, or stop the whole cluster for the upgrade",
+				status.ID, status.FormatVersion, shard.MinFormatVersion)
+		}
 	}
 	if skippedIDs := steps[0].SkippedIDs; r.From != "" && len(skippedIDs) > 0 {
 		// Whatever stopped it in the last run could stop the next process too.

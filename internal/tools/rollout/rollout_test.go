@@ -105,3 +105,12 @@ func TestNodeStepSparesItsControllerWhileAnotherIsDown(t *testing.T) {
 		t.Errorf("targets=%v; expected only the host's node, since the store needs its controller", targets)
 	}
 }
+
+func TestShardBelowMinFormatVersionIsRefused(t *testing.T) {
+	for version, isRefused := range map[shard.FormatVersion]bool{shard.MinFormatVersion - 1: true, shard.MinFormatVersion: false} {
+		err := Rollout{}.checkPlan(t.Context(), observation{shards: []adminapi.ShardStatus{{FormatVersion: version}}}, []Step{{}})
+		if (err != nil) != isRefused {
+			t.Errorf("format_version=%d gave error=%v, expected is_refused=%t", version, err, isRefused)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+package shard
+
+// Features is what a running shard does only from some format version on. All
+// that MinFormatVersion has is unconditional, since no shard runs below it.
+type Features struct {
+	// HasAtomic is true if ATOMIC is accepted.
+	HasAtomic bool
+	// RequiresWriteIdentity is true if the role payments refuses WATCH, a MULTI that writes, and each write without an identity.
+	RequiresWriteIdentity bool
+	// KeepsDamagedVote is true if a voter whose log has lost a known range of frames keeps its incarnation.
+	KeepsDamagedVote bool
+	// RequiresSignedRecovery is true if only a controller's signature proves a forced failover.
+	RequiresSignedRecovery bool
+}
+
+// GetFeatures returns the features of a shard at version v.
+func (v FormatVersion) GetFeatures() Features {
+	isVersion5 := v >= FormatVersion5
+	return Features{HasAtomic: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5}
+}
