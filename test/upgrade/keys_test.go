@@ -40,6 +40,13 @@ func (c *mixedCluster) writeSampleData(tag string) {
 	c.t.Helper()
 	issuedAtMs := time.Now().UnixMilli()
 	c.runOnPrimary(func(connected *redis.Client) error {
+		// Release 0.4.0 stores markers for this WATCH. The other releases store none, or refuse a command.
+		_, _ = connected.Pipelined(c.ctx, func(watching redis.Pipeliner) error {
+			for _, command := range [][]any{{"CLIENT", "SETINFO", "LIB-NAME", "redis-py"}, {"WATCH", tag}, {"UNWATCH"}, {"CLIENT", "SETINFO", "LIB-NAME", "go-redis"}} {
+				watching.Do(c.ctx, command...)
+			}
+			return nil
+		})
 		pipeline := connected.Pipeline()
 		pipeline.SetNX(c.ctx, "{"+tag+"}large", strings.Repeat(tag, 1<<19), 0)
 		for index := range sampleCount {

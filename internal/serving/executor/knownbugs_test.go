@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
-// The tests in this file show the README's known issues, and are expected to fail.
+// The tests in this file show known issues, and are expected to fail.
 
 // The server cannot distinguish a half-close from a close, and reports both with RecordHangUp.
 func TestWriteOfHalfClosedConnectionSucceeds(t *testing.T) {

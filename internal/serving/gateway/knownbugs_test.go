@@ -11,7 +11,7 @@ import (
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
-// The tests in this file show the README's known issues, and are expected to fail.
+// The tests in this file show known issues, and are expected to fail.
 
 // The primary's report does not say which keys its large requests hold.
 func TestUnansweredRequestFailsPromptlyBesideLargeRequests(t *testing.T) {
