@@ -108,6 +108,9 @@ func (h *Health) GetLatency(now, roundTrip time.Duration, isSyncOptional bool) L
 	return latency
 }
 
+// GetLastSyncLag returns how long the last frames that the voter has synced waited for that.
+func (h *Health) GetLastSyncLag() time.Duration { return h.syncLag.latest }
+
 // Describe returns the parts of GetLatency, for an event.
 func (h *Health) Describe(now time.Duration) string {
 	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s unusable=%t", h.syncLag.getAge(now), h.applyLag.Get(now), h.service.ReadLatency, h.service.IsUnusable)

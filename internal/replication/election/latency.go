@@ -42,7 +42,8 @@ func (e *Elector) pingMembers(v *View, actions *Actions) {
 
 // HandlePing answers, and makes a voter measure its own links for as long as its leader does.
 func (e *Elector) HandlePing(v *View, from string, ping Ping) (actions Actions) {
-	actions.send(&Pong{SentAt: ping.SentAt, Latency: e.getLatency(v).GetMax(), IsInSlowWrite: e.disk.IsInSlowWrite(v.Now)}, from)
+	latency := max(e.getLatency(v).GetMax(), e.health.GetLastSyncLag()) // An idle disk is as slow as its last sync.
+	actions.send(&Pong{SentAt: ping.SentAt, Latency: latency, IsInSlowWrite: e.disk.IsInSlowWrite(v.Now)}, from)
 	if from == v.Leader && e.ping.TryAcquire(v.Now, timerResolution) {
 		e.pingMembers(v, &actions)
 	}

@@ -105,3 +105,21 @@ func TestHungDiskKeepsNoPrimary(t *testing.T) {
 		s.expectWriteWithin(15 * time.Second)
 	}, useOnlyVoters)
 }
+
+// Between the rare writes the other disks are idle, and so have no lag.
+func TestSlowPrimaryHandsOverToNoIdleSlowDisk(t *testing.T) {
+	runLongScenario(t, func(s *scenario) {
+		s.clients.isStopped = true
+		s.runFor(time.Second)
+		for _, n := range s.others {
+			n.syncDelay = 2 * time.Second
+		}
+		s.expectNoEvent(shard.EventDeposed, func() {
+			for _, primaryDelay := range []time.Duration{2 * time.Second, 3 * time.Second, 3 * time.Second} {
+				s.primary.syncDelay = primaryDelay
+				s.extendLog(s.primary, 1)
+				s.runFor(10 * time.Second)
+			}
+		})
+	}, useOnlyVoters, useSparseLoad)
+}
