@@ -31,42 +31,42 @@ const (
 
 var errOpening = errors.New(nodeapi.OpeningDetail)
 
-func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
+func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
-	nodeapi.Register(mux, n)
-	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(n.serveRoute))
-	mux.Handle("GET "+nodeapi.ViewPath, jsonhttp.Handle(n.serveView))
-	mux.Handle("POST "+nodeapi.ProbePath, jsonhttp.Handle(n.probePrimary))
-	mux.Handle("GET "+nodeapi.ClockPath, jsonhttp.Handle(n.serveClock))
-	mux.HandleFunc("/v1/snapshot/", n.checkReaderFormat(n.serveDonor))
-	mux.HandleFunc("/v1/log", n.checkReaderFormat(n.serveDonor))
-	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)
-	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(n.serveRecord))
-	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(n.handleBackupReport))
-	mux.Handle("GET /metrics", n.metrics.newHandler())
+	nodeapi.Register(mux, h)
+	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(h.serveRoute))
+	mux.Handle("GET "+nodeapi.ViewPath, jsonhttp.Handle(h.serveView))
+	mux.Handle("POST "+nodeapi.ProbePath, jsonhttp.Handle(h.probePrimary))
+	mux.Handle("GET "+nodeapi.ClockPath, jsonhttp.Handle(h.serveClock))
+	mux.HandleFunc("/v1/snapshot/", h.checkReaderFormat(h.serveDonor))
+	mux.HandleFunc("/v1/log", h.checkReaderFormat(h.serveDonor))
+	mux.HandleFunc("GET "+nodeapi.ExcludedPath, h.serveExcluded)
+	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(h.serveRecord))
+	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(h.handleBackupReport))
+	mux.Handle("GET /metrics", h.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", n.serveReadiness)
+	mux.HandleFunc("GET /readyz", h.serveReadiness)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 
 	admin := &http.Server{
-		Handler:           http.NewCrossOriginProtection().Handler(n.authorizeAdmin(mux)),
+		Handler:           http.NewCrossOriginProtection().Handler(h.authorizeAdmin(mux)),
 		ReadHeaderTimeout: adminHeaderTimeout,
 		ReadTimeout:       adminReadTimeout,
 		IdleTimeout:       adminIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(h.Logger.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { _ = admin.Close() })
 	if err := admin.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		n.Logger.Error("serve admin requests", "error", err)
+		h.Logger.Error("serve admin requests", "error", err)
 	}
 }
 
 // serveReadiness succeeds if the node can answer clients in its present role.
-func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	status := n.GetStatus()
-	isFresh := time.Since(status.CurrentAt) < n.Cluster.Settings.MaxStaleness && status.LagMs < float64(n.Cluster.Settings.MaxStaleness.Milliseconds())
+func (h *Host) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	status := h.GetStatus()
+	isFresh := time.Since(status.CurrentAt) < h.Cluster.Settings.MaxStaleness && status.LagMs < float64(h.Cluster.Settings.MaxStaleness.Milliseconds())
 	if status.State != shard.StateLeading && (status.State != shard.StateStreaming || !isFresh) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
@@ -74,40 +74,40 @@ func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 }
 
 // GetStatus implements nodeapi.Node.
-func (n *node) GetStatus() nodeapi.NodeStatus {
+func (h *Host) GetStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
-		Status: shard.Status{Role: n.getRole(), State: shard.StateStarting, Detail: errOpening.Error()},
-		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
-		Addresses: []string{n.spec.Client.Address, n.spec.Peer.Address, n.spec.Admin.Address}, Events: n.events.list(), Backup: n.backup.progress.Load(),
+		Status: shard.Status{Role: h.getRole(), State: shard.StateStarting, Detail: errOpening.Error()},
+		ID:     h.NodeID, Shard: h.spec.Shard, StartedAt: h.startedAt, PID: os.Getpid(), DataDirectory: h.spec.DataDirectory,
+		Addresses: []string{h.spec.Client.Address, h.spec.Peer.Address, h.spec.Admin.Address}, Events: h.events.list(), Backup: h.backup.progress.Load(),
 		Counters: nodeapi.Counters{
-			Snapshots: n.rebuilder.GetSnapshotCount(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
+			Snapshots: h.rebuilder.GetSnapshotCount(), StreamOpens: h.counters.StreamOpens.Load(), BytesSent: h.counters.BytesSent.Load(),
 		},
 	}
-	status.ClusterID, status.Certificate = n.Cluster.ID, n.Network.GetOwnCertificate()
-	n.viewFilter.describeViews(&status)
-	status.SignedRecoveryEpoch = n.evidence.get().Proof.GetHistory().OriginEpoch
-	status.IsSyncStalled = n.syncStall.isStalled.Load()
-	status.OutdatedReader = n.outdatedReader.getBuild()
-	status.Disk, status.Clock = n.diskReport.get(), n.shardClock.Read()
-	if err := n.store.GetWatchError(); err != nil {
+	status.ClusterID, status.Certificate = h.Cluster.ID, h.Network.GetOwnCertificate()
+	h.viewFilter.describeViews(&status)
+	status.SignedRecoveryEpoch = h.evidence.get().Proof.GetHistory().OriginEpoch
+	status.IsSyncStalled = h.syncStall.isStalled.Load()
+	status.OutdatedReader = h.outdatedReader.getBuild()
+	status.Disk, status.Clock = h.diskReport.get(), h.shardClock.Read()
+	if err := h.store.GetWatchError(); err != nil {
 		status.StoreError = err.Error()
 	}
-	if n.directory.IsStorageRemoved() {
+	if h.directory.IsStorageRemoved() {
 		status.State, status.Detail = shard.StateRebuilding, "the node has no storage, because it was damaged or took the room for a snapshot, and waits for a snapshot"
-		status.IsLogUnopened = !rebuild.MustReplaceLog(n.directory.State())
+		status.IsLogUnopened = !rebuild.MustReplaceLog(h.directory.State())
 	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
-	if i := n.instance.Load(); i != nil {
-		status.Disk.IsWarming = !i.engine.IsWarm()
-		if ledAt := n.ledAt.Load(); ledAt != nil {
-			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && i.server.IsRedirecting()
+	if r := h.runtime.Load(); r != nil {
+		status.Disk.IsWarming = !r.engine.IsWarm()
+		if ledAt := h.ledAt.Load(); ledAt != nil {
+			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && r.server.IsRedirecting()
 		}
-		status.ClientError = i.clientHealth.getError()
-		i.step(func(replica *protocol.Replica) {
+		status.ClientError = r.clientHealth.getError()
+		r.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()
-			status.AppliedGTID = i.engine.Applied().History.Last()
-			i.describeLag(&status)
-			if membership, err := durability.ParseMembership(i.log.Checkpoint().Configuration); err == nil {
+			status.AppliedGTID = r.engine.Applied().History.Last()
+			r.describeLag(&status)
+			if membership, err := durability.ParseMembership(r.log.Checkpoint().Configuration); err == nil {
 				status.LoggedRule = membership.Current.Rule
 			}
 		})
@@ -118,56 +118,56 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	if status.Durable.GetConflictingOrigin() != nil {
 		status.Detail = "fenced: a later forced failover, from another store, has continued the shard with another history"
 	}
-	if currentAt := n.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {
+	if currentAt := h.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {
 		status.CurrentAt = *currentAt
 	}
 	return status
 }
 
 // Switchover implements nodeapi.Node.
-func (n *node) Switchover(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
-	i := n.instance.Load()
-	if i == nil {
+func (h *Host) Switchover(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
+	r := h.runtime.Load()
+	if r == nil {
 		return nodeapi.SwitchoverResult{}, errOpening
 	}
-	return i.switchOver(ctx, request)
+	return r.switchOver(ctx, request)
 }
 
 // ProposeChecksum implements nodeapi.Node.
-func (n *node) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
-	i := n.instance.Load()
-	if i == nil {
+func (h *Host) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
+	r := h.runtime.Load()
+	if r == nil {
 		return gtid.GTID{}, errOpening
 	}
-	return i.executor.ProposeChecksum(ctx)
+	return r.executor.ProposeChecksum(ctx)
 }
 
 // GetChecksum implements nodeapi.Node.
-func (n *node) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
-	i := n.instance.Load()
-	if i == nil {
+func (h *Host) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
+	r := h.runtime.Load()
+	if r == nil {
 		return nodeapi.Checksum{}, errOpening
 	}
-	return i.waitForChecksum(ctx, sequence)
+	return r.waitForChecksum(ctx, sequence)
 }
 
 // AdoptStore implements nodeapi.Node. A restart ends any primary role (C6),
 // and the new replica takes part in nothing until it has booted from that store.
-func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
-	isAbandoned := request.Origin == nil && request.NeedsRestart(n.directory.State()) && n.rebuilder.AbandonReinstallation()
-	if !isAbandoned && n.instance.Load() == nil {
+func (h *Host) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
+	isAbandoned := request.Origin == nil && request.NeedsRestart(h.directory.State()) && h.rebuilder.AbandonReinstallation()
+	if !isAbandoned && h.runtime.Load() == nil {
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	storeID := request.StoreID
-	defer n.offerRecovery(request.SignedRecovery, "controller") // Any earlier, the node would fence itself instead.
-	var asked *instance
+	defer h.offerRecovery(request.SignedRecovery, "controller") // Any earlier, the node would fence itself instead.
+	var asked *ReplicaRuntime
 	for ticker := time.Tick(pollInterval); ; {
-		// An instance that is already stopping for another reason ignores the request.
-		if i := n.instance.Load(); i != asked {
-			asked = i
-			i.startAdoption(request)
+		// A runtime that is already stopping for another reason ignores the request.
+		if r := h.runtime.Load(); r != asked {
+			asked = r
+			r.startAdoption(request)
 		}
-		if status := n.GetStatus(); status.Durable.StoreID == storeID {
+		if status := h.GetStatus(); status.Durable.StoreID == storeID {
 			return status, nil
 		}
 		select {
@@ -178,12 +178,12 @@ func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest
 	}
 }
 
-func (i *instance) startAdoption(request nodeapi.AdoptStoreRequest) {
-	if request.NeedsRestart(i.directory.State()) {
-		i.currentAtFence.Store(new(i.GetStatus().CurrentAt))
-		i.stop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, rand.Uint64())))
+func (r *ReplicaRuntime) startAdoption(request nodeapi.AdoptStoreRequest) {
+	if request.NeedsRestart(r.host.directory.State()) {
+		r.host.currentAtFence.Store(new(r.host.GetStatus().CurrentAt))
+		r.stop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, rand.Uint64())))
 	} else {
-		i.step(func(replica *protocol.Replica) { replica.AdoptStore(request.StoreID) })
-		i.viewChanged.Notify() // The replica has ignored that store's record until now.
+		r.step(func(replica *protocol.Replica) { replica.AdoptStore(request.StoreID) })
+		r.viewChanged.Notify() // The replica has ignored that store's record until now.
 	}
 }

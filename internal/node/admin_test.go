@@ -14,9 +14,9 @@ func TestPlaintextAdminListenerRefusesForeignHost(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &node{Options: Options{Cluster: &config.Cluster{}, Network: network}}
-	n.spec.Admin.Address = "voter1.example:7002"
-	handler := n.authorizeAdmin(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	h := &Host{Options: Options{Cluster: &config.Cluster{}, Network: network}}
+	h.spec.Admin.Address = "voter1.example:7002"
+	handler := h.authorizeAdmin(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for url, expectedCode := range map[string]int{
 		"http://127.0.0.1:7002/v1/log":      http.StatusOK,
 		"http://[::1]:7002/v1/log":          http.StatusOK,

@@ -28,23 +28,23 @@ type applier struct {
 }
 
 // runApplier moves committed frames, and only those, from the log to storage (C4).
-func (i *instance) runApplier(ctx context.Context) error {
+func (r *ReplicaRuntime) runApplier(ctx context.Context) error {
 	// A set, not a sequence: a discard (F6) gives the last sequences to new frames.
-	replayed := i.log.History()
-	i.applier.finishedSequence.Store(uint64(i.engine.AppliedSequence()))
-	cursor, err := i.log.NewCursor(i.engine.AppliedSequence())
+	replayed := r.log.History()
+	r.applier.finishedSequence.Store(uint64(r.engine.AppliedSequence()))
+	cursor, err := r.log.NewCursor(r.engine.AppliedSequence())
 	if err != nil {
 		return fmt.Errorf("read the log for storage: %w", err)
 	}
 	defer cursor.Close()
 	var yielder wakeup.Yielder
 	for ctx.Err() == nil {
-		frames, err := cursor.Next(i.getCommit(), maxApplySize)
+		frames, err := cursor.Next(r.getCommit(), maxApplySize)
 		if err != nil {
 			return fmt.Errorf("read the log for storage: %w", err)
 		}
 		if len(frames) == 0 {
-			i.waitForFramesToApply(ctx)
+			r.waitForFramesToApply(ctx)
 			yielder.Restart()
 		}
 		yielder.YieldIfDue()
@@ -57,7 +57,7 @@ func (i *instance) runApplier(ctx context.Context) error {
 			if index >= 0 {
 				count = index + 1
 			}
-			if err := i.apply(frames[:count], index >= 0); err != nil {
+			if err := r.apply(frames[:count], index >= 0); err != nil {
 				return err
 			}
 			frames = frames[count:]
@@ -66,34 +66,34 @@ func (i *instance) runApplier(ctx context.Context) error {
 	return nil
 }
 
-func (i *instance) waitForFramesToApply(ctx context.Context) {
+func (r *ReplicaRuntime) waitForFramesToApply(ctx context.Context) {
 	select {
 	case <-time.After(applyInterval):
-	case <-i.executor.ApplyRequested():
+	case <-r.executor.ApplyRequested():
 	}
 	select {
-	case <-i.committed:
+	case <-r.committed:
 	case <-ctx.Done():
 	}
 }
 
-func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
+func (r *ReplicaRuntime) apply(frames []frame.Frame, needsChecksum bool) error {
 	last := frames[len(frames)-1]
 	// The status shows each frame of the batch as soon as it is applied.
-	i.applier.frameTime.Store(frames[0].Time().UnixNano())
-	if err := i.engine.Apply(frames); err != nil {
+	r.applier.frameTime.Store(frames[0].Time().UnixNano())
+	if err := r.engine.Apply(frames); err != nil {
 		return fmt.Errorf("apply frames up to gtid=%s: %w", last.Position().GTID, err)
 	}
-	i.executor.ObserveApplied()
+	r.executor.ObserveApplied()
 	now := time.Now()
 	for _, f := range frames {
-		i.metrics.applyDelay.Observe(now.Sub(f.Time()).Seconds())
+		r.host.metrics.applyDelay.Observe(now.Sub(f.Time()).Seconds())
 	}
-	i.applier.appliedAt.Store(int64(now.Sub(i.startedAt)))
-	i.applier.frameTime.Store(last.Time().UnixNano())
-	defer i.applier.finishedSequence.Store(uint64(last.Position().Sequence))
+	r.applier.appliedAt.Store(int64(now.Sub(r.host.startedAt)))
+	r.applier.frameTime.Store(last.Time().UnixNano())
+	defer r.applier.finishedSequence.Store(uint64(last.Position().Sequence))
 	if needsChecksum {
-		return i.startChecksum(last.Position().GTID)
+		return r.startChecksum(last.Position().GTID)
 	}
 	return nil
 }

@@ -42,25 +42,25 @@ func listPermittedCallers(path string) []callerRole {
 	return []callerRole{callerController}
 }
 
-func (n *node) getCallerRole(identity string, certificate network.Certificate) callerRole {
-	_, isMember := n.getMembers()[identity]
+func (h *Host) getCallerRole(identity string, certificate network.Certificate) callerRole {
+	_, isMember := h.getMembers()[identity]
 	switch {
 	case identity == network.AdminIdentity:
 		return callerAdmin
 	case identity == network.BackupIdentity:
 		return callerBackup
-	case slices.Contains(n.Cluster.ListControllerIDs(), identity):
+	case slices.Contains(h.Cluster.ListControllerIDs(), identity):
 		return callerController
-	case isMember && n.view.Load().GetAdmission(identity).Accepts(certificate):
+	case isMember && h.view.Load().GetAdmission(identity).Accepts(certificate):
 		return callerMember
 	}
 	return callerOther
 }
 
 // authorizeAdmin serves next only to the callers that checkCaller accepts.
-func (n *node) authorizeAdmin(next http.Handler) http.Handler {
+func (h *Host) authorizeAdmin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := cmp.Or(network.CheckClusterID(request, n.Cluster.ID), n.checkCaller(request)); err != nil {
+		if err := cmp.Or(network.CheckClusterID(request, h.Cluster.ID), h.checkCaller(request)); err != nil {
 			writer.Header().Set("Connection", "close") // The caller's next connection presents its newest certificate.
 			jsonhttp.WriteError(writer, err)
 			return
@@ -71,38 +71,38 @@ func (n *node) authorizeAdmin(next http.Handler) http.Handler {
 
 // checkCaller lets anyone probe health and any operator account read metrics.
 // Everything else needs a certificate, which monitoring systems therefore do not hold.
-func (n *node) checkCaller(request *http.Request) error {
+func (h *Host) checkCaller(request *http.Request) error {
 	name, password, _ := request.BasicAuth()
-	_, hasAccount := n.Cluster.Security.Operators.Authenticate(name, password)
+	_, hasAccount := h.Cluster.Security.Operators.Authenticate(name, password)
 	path := request.URL.Path
 	if path == "/healthz" || path == "/readyz" || path == "/metrics" && hasAccount {
 		return nil
 	}
 	if request.TLS == nil {
-		return jsonhttp.CheckHost(request, n.spec.Admin.Address)
+		return jsonhttp.CheckHost(request, h.spec.Admin.Address)
 	}
 	identity := network.GetIdentity(*request.TLS)
 	if identity == "" {
 		return jsonhttp.Errorf(http.StatusUnauthorized, "expected a certificate of this cluster, or an operator account for /metrics")
 	}
-	if !slices.Contains(listPermittedCallers(path), n.getCallerRole(identity, network.GetCertificate(*request.TLS))) {
-		return jsonhttp.Errorf(http.StatusForbidden, "identity=%q may not request path=%.128q from a node of shard=%d", identity, path, n.spec.Shard)
+	if !slices.Contains(listPermittedCallers(path), h.getCallerRole(identity, network.GetCertificate(*request.TLS))) {
+		return jsonhttp.Errorf(http.StatusForbidden, "identity=%q may not request path=%.128q from a node of shard=%d", identity, path, h.spec.Shard)
 	}
 	return nil
 }
 
 // getMembers returns the shard's nodes by ID, or nil before the first view.
-func (n *node) getMembers() map[string]topology.NodeSpec {
-	if view := n.view.Load(); view != nil {
+func (h *Host) getMembers() map[string]topology.NodeSpec {
+	if view := h.view.Load(); view != nil {
 		return view.Nodes
 	}
 	return nil
 }
 
 // findServers returns the IDs of the members that may answer at address.
-func (n *node) findServers(address string) []string {
+func (h *Host) findServers(address string) []string {
 	var ids []string
-	for id, member := range n.getMembers() {
+	for id, member := range h.getMembers() {
 		if address == member.PeerAddress || address == member.AdminAddress || address == member.ClientAddress {
 			ids = append(ids, id)
 		}

@@ -38,9 +38,9 @@ type backupState struct {
 
 // getArchivedSequence returns the last sequence that needs no further backup:
 // the highest possible one if the shard is not backed up, and 0 in case of doubt.
-func (i *instance) getArchivedSequence() gtid.Sequence {
-	switch progress := i.backup.progress.Load(); {
-	case progress == nil || !i.log.History().MayContain(progress.Archived):
+func (r *ReplicaRuntime) getArchivedSequence() gtid.Sequence {
+	switch progress := r.host.backup.progress.Load(); {
+	case progress == nil || !r.log.History().MayContain(progress.Archived):
 		return 0
 	case progress.IsZero():
 		return math.MaxUint64
@@ -49,52 +49,52 @@ func (i *instance) getArchivedSequence() gtid.Sequence {
 	}
 }
 
-func (n *node) handleBackupReport(request *http.Request) (struct{}, error) {
+func (h *Host) handleBackupReport(request *http.Request) (struct{}, error) {
 	report, err := jsonhttp.Decode[nodeapi.BackupReport](request)
 	if err != nil {
 		return struct{}{}, err
 	}
-	if report.ClusterID != n.Cluster.ID || report.Shard != n.spec.Shard {
+	if report.ClusterID != h.Cluster.ID || report.Shard != h.spec.Shard {
 		return struct{}{}, jsonhttp.Errorf(http.StatusMisdirectedRequest, "report has cluster_id=%.64q shard=%d, but the node has cluster_id=%q shard=%d",
-			report.ClusterID, report.Shard, n.Cluster.ID, n.spec.Shard)
+			report.ClusterID, report.Shard, h.Cluster.ID, h.spec.Shard)
 	}
-	n.backup.progress.Store(&report.Progress)
-	return struct{}{}, n.saveBackupProgress()
+	h.backup.progress.Store(&report.Progress)
+	return struct{}{}, h.saveBackupProgress()
 }
 
 // saveBackupProgress skips the write if progress has only advanced a little.
-func (n *node) saveBackupProgress() error {
-	n.backup.mutex.Lock()
-	defer n.backup.mutex.Unlock()
-	progress, saved := *n.backup.progress.Load(), n.backup.saved
+func (h *Host) saveBackupProgress() error {
+	h.backup.mutex.Lock()
+	defer h.backup.mutex.Unlock()
+	progress, saved := *h.backup.progress.Load(), h.backup.saved
 	if saved != nil && progress.CurrentAt.Sub(saved.CurrentAt).Abs() < backupSaveInterval && progress.SnapshotAt.Equal(saved.SnapshotAt) &&
 		progress.Archived.Sequence >= saved.Archived.Sequence {
 		return nil
 	}
-	err := n.directory.WriteMetadata(datadir.BackupFile, nodeapi.BackupReport{ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Progress: progress})
+	err := h.directory.WriteMetadata(datadir.BackupFile, nodeapi.BackupReport{ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Progress: progress})
 	if err == nil {
-		n.backup.saved = &progress
+		h.backup.saved = &progress
 	}
 	return err
 }
 
 // loadBackupProgress reads the saved progress.
-func (n *node) loadBackupProgress() {
+func (h *Host) loadBackupProgress() {
 	var saved nodeapi.BackupReport
-	if err := n.directory.ReadMetadata(datadir.BackupFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.Logger.Warn("cannot read the backup's progress; asking the voters", "error", err)
+	if err := h.directory.ReadMetadata(datadir.BackupFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.Logger.Warn("cannot read the backup's progress; asking the voters", "error", err)
 	}
-	if saved.ClusterID == n.Cluster.ID && saved.Shard == n.spec.Shard && !saved.Progress.IsZero() {
-		n.backup.progress.CompareAndSwap(nil, &saved.Progress)
+	if saved.ClusterID == h.Cluster.ID && saved.Shard == h.spec.Shard && !saved.Progress.IsZero() {
+		h.backup.progress.CompareAndSwap(nil, &saved.Progress)
 	}
 }
 
 // trackBackupProgress asks the voters while the node knows of no backup. It may have missed
 // a report, or have been added or wiped while the backup was stopped.
-func (n *node) trackBackupProgress(ctx context.Context) {
-	n.loadBackupProgress()
+func (h *Host) trackBackupProgress(ctx context.Context) {
+	h.loadBackupProgress()
 	for interval := backupQueryTimeout; wakeup.Sleep(ctx, interval); {
-		if n.confirmBackupProgress(ctx) {
+		if h.confirmBackupProgress(ctx) {
 			interval = backupQueryInterval
 		}
 	}
@@ -102,15 +102,15 @@ func (n *node) trackBackupProgress(ctx context.Context) {
 
 // confirmBackupProgress reports whether the node's progress may decide what expires. A backup succeeds only
 // if a majority of the voters has saved its report, so only a majority can show that there is none.
-func (n *node) confirmBackupProgress(ctx context.Context) bool {
-	previous := n.backup.progress.Load()
+func (h *Host) confirmBackupProgress(ctx context.Context) bool {
+	previous := h.backup.progress.Load()
 	if previous != nil && !previous.IsZero() {
 		return true
 	}
-	progress, isKnown := n.queryBackupProgress(ctx, previous == nil)
-	if isNews := !progress.IsZero() || isKnown && previous == nil; isNews && n.backup.progress.CompareAndSwap(previous, &progress) {
-		if err := n.saveBackupProgress(); err != nil {
-			n.Logger.Warn("cannot save the backup's progress", "error", err)
+	progress, isKnown := h.queryBackupProgress(ctx, previous == nil)
+	if isNews := !progress.IsZero() || isKnown && previous == nil; isNews && h.backup.progress.CompareAndSwap(previous, &progress) {
+		if err := h.saveBackupProgress(); err != nil {
+			h.Logger.Warn("cannot save the backup's progress", "error", err)
 		}
 	}
 	return isKnown
@@ -118,12 +118,12 @@ func (n *node) confirmBackupProgress(ctx context.Context) bool {
 
 // queryBackupProgress returns the latest progress that a voter knows, and whether more than half of the
 // voters answered. One that does not know counts only if countsUnknown is set, as a new shard needs.
-func (n *node) queryBackupProgress(ctx context.Context, countsUnknown bool) (latest nodeapi.BackupProgress, isKnown bool) {
+func (h *Host) queryBackupProgress(ctx context.Context, countsUnknown bool) (latest nodeapi.BackupProgress, isKnown bool) {
 	ctx, cancel := context.WithTimeout(ctx, backupQueryTimeout)
 	defer cancel()
-	statuses := n.pollOtherVoters(ctx)
+	statuses := h.pollOtherVoters(ctx)
 	voterCount, failureCount := len(statuses), 0
-	if n.getMembers()[n.NodeID].Role == shard.RoleVoter {
+	if h.getMembers()[h.NodeID].Role == shard.RoleVoter {
 		voterCount++
 	}
 	for _, status := range statuses {

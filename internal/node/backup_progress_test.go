@@ -27,16 +27,16 @@ func TestForgetAfterRestartIsSaved(t *testing.T) {
 	directory, err := datadir.Open(datadir.Options{FS: vfs.NewMem(), Path: "/data", ClusterID: "cluster", NodeID: "node"})
 	snapshottest.Require(t, err)
 	defer directory.Close()
-	n := &node{Options: Options{Cluster: &config.Cluster{ID: "cluster"}}, directory: directory}
+	h := &Host{Options: Options{Cluster: &config.Cluster{ID: "cluster"}}, directory: directory}
 	report := nodeapi.BackupReport{ClusterID: "cluster", Progress: nodeapi.BackupProgress{CurrentAt: time.Now()}}
 	snapshottest.Require(t, directory.WriteMetadata(datadir.BackupFile, report))
-	n.loadBackupProgress()
+	h.loadBackupProgress()
 
 	body, err := json.Marshal(nodeapi.BackupReport{ClusterID: "cluster"})
 	snapshottest.Require(t, err)
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, nodeapi.BackupPath, bytes.NewReader(body))
 	request.Header.Set("Content-Type", "application/json")
-	_, err = n.handleBackupReport(request)
+	_, err = h.handleBackupReport(request)
 	snapshottest.Require(t, err)
 	snapshottest.Require(t, directory.ReadMetadata(datadir.BackupFile, &report))
 	if !report.Progress.IsZero() {

@@ -31,9 +31,9 @@ func getLogReserveSize(usage fsutil.Space) int64 { return getBallastSize(usage) 
 
 // releaseStartSpace removes the ballasts of a start, since it may meet a limit that no measurement shows.
 // It removes that of the log too if the start may not fit beside it.
-func (n *node) releaseStartSpace() error {
-	layout := n.spaceMeter.layout
-	usage, err := n.spaceMeter.measure()
+func (h *Host) releaseStartSpace() error {
+	layout := h.spaceMeter.layout
+	usage, err := h.spaceMeter.measure()
 	if err != nil {
 		return nil //nolint:nilerr // A new directory has no usage yet, and opening it reports any other error.
 	}
@@ -44,10 +44,10 @@ func (n *node) releaseStartSpace() error {
 }
 
 // createFileBallast adds files to the ballast while more than a few can be created.
-func (n *node) createFileBallast(freeFileCount uint64) error {
+func (h *Host) createFileBallast(freeFileCount uint64) error {
 	const spareFileCount = 4
-	fileSystem := n.spaceMeter.layout.FS
-	directory := fileSystem.PathJoin(n.spaceMeter.layout.Path, fileBallastName)
+	fileSystem := h.spaceMeter.layout.FS
+	directory := fileSystem.PathJoin(h.spaceMeter.layout.Path, fileBallastName)
 	names, err := fsutil.ListSorted(fileSystem, directory)
 	for index := len(names); err == nil && index < fileBallastCount && freeFileCount > spareFileCount; index, freeFileCount = index+1, freeFileCount-1 {
 		if err = fileSystem.MkdirAll(directory, 0o700); err == nil {
@@ -61,11 +61,11 @@ func (n *node) createFileBallast(freeFileCount uint64) error {
 }
 
 // adjustBallasts holds the space of the next start at all times, and that of the log while the disk is not full.
-func (n *node) adjustBallasts(usage fsutil.Space, space nodeapi.SpaceState, manifestSize int64) error {
-	layout, size, availableSize := n.spaceMeter.layout, min(getBallastSize(usage), fsutil.GetMaxFileSize()/2), int64(usage.AvailBytes)
+func (h *Host) adjustBallasts(usage fsutil.Space, space nodeapi.SpaceState, manifestSize int64) error {
+	layout, size, availableSize := h.spaceMeter.layout, min(getBallastSize(usage), fsutil.GetMaxFileSize()/2), int64(usage.AvailBytes)
 	var err error
-	if n.spaceMeter.refusal.Load() == nil {
-		err = n.createFileBallast(usage.FreeFileCount)
+	if h.spaceMeter.refusal.Load() == nil {
+		err = h.createFileBallast(usage.FreeFileCount)
 	}
 	if space != nodeapi.SpaceFull {
 		return errors.Join(err, layout.CreateBallast(datadir.StartBallast, size+manifestSize), layout.CreateBallast(datadir.LogBallast, size))

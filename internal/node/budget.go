@@ -50,35 +50,35 @@ func readMachineMemorySize(procPath string) int64 {
 
 // getMemoryBudget lowers memory_budget if the nodes of this host would otherwise leave less than an eighth of the machine
 // or their container to the kernel and its page cache. A node cannot see which of them will join its container later.
-func (n *node) getMemoryBudget(limits memoryLimits) int64 {
+func (h *Host) getMemoryBudget(limits memoryLimits) int64 {
 	nodeCount := int64(1)
-	for _, other := range n.Cluster.Nodes {
-		if other.Host == n.spec.Host && other.ID != n.NodeID {
+	for _, other := range h.Cluster.Nodes {
+		if other.Host == h.spec.Host && other.ID != h.NodeID {
 			nodeCount++
 		}
 	}
-	if !n.HasOwnMemoryLimit {
+	if !h.HasOwnMemoryLimit {
 		limits.controlGroup /= nodeCount
 	}
-	budget, limit := n.Cluster.Settings.MemoryBudget, config.Size(min(limits.machine/nodeCount, limits.controlGroup)/8*7)
+	budget, limit := h.Cluster.Settings.MemoryBudget, config.Size(min(limits.machine/nodeCount, limits.controlGroup)/8*7)
 	if limit < budget {
-		n.Logger.Warn("this host or container cannot give each of its nodes memory_budget; using less", "memory_budget", budget, "node_count", nodeCount, "limit", limit)
-		if limits.controlGroup < limits.machine/nodeCount && nodeCount > 1 && !n.HasOwnMemoryLimit {
-			n.Logger.Warn("if no other node runs in this container, start the node with --own-memory-limit")
+		h.Logger.Warn("this host or container cannot give each of its nodes memory_budget; using less", "memory_budget", budget, "node_count", nodeCount, "limit", limit)
+		if limits.controlGroup < limits.machine/nodeCount && nodeCount > 1 && !h.HasOwnMemoryLimit {
+			h.Logger.Warn("if no other node runs in this container, start the node with --own-memory-limit")
 		}
 	}
 	return int64(min(budget, limit))
 }
 
 // runBudgetForecasts reports when the filters of payment keys will outgrow memory_budget.
-func (i *instance) runBudgetForecasts(ctx context.Context) error {
+func (r *ReplicaRuntime) runBudgetForecasts(ctx context.Context) error {
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, forecastInterval) {
-		forecast, err := i.engine.ForecastFilters(time.Now())
+		forecast, err := r.engine.ForecastFilters(time.Now())
 		if err != nil {
-			i.Logger.Warn("forecast the memory budget", "error", err)
+			r.host.Logger.Warn("forecast the memory budget", "error", err)
 			continue
 		}
-		i.diskReport.update(func(status *nodeapi.DiskStatus) { status.BudgetShortage = findBudgetShortage(forecast) })
+		r.host.diskReport.update(func(status *nodeapi.DiskStatus) { status.BudgetShortage = findBudgetShortage(forecast) })
 	}
 	return nil
 }

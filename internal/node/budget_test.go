@@ -14,32 +14,32 @@ import (
 )
 
 func TestDefaultBudgetsOfFourNodesFitTheirMachine(t *testing.T) {
-	n := &node{Options: Options{Cluster: config.NewCluster(), NodeID: "node0", Logger: slog.New(slog.DiscardHandler)}}
+	h := &Host{Options: Options{Cluster: config.NewCluster(), NodeID: "node0", Logger: slog.New(slog.DiscardHandler)}}
 	for index := range 8 {
-		n.Cluster.Nodes = append(n.Cluster.Nodes, config.Node{Process: config.Process{ID: fmt.Sprint("node", index), Host: fmt.Sprint("host", index%2)}})
+		h.Cluster.Nodes = append(h.Cluster.Nodes, config.Node{Process: config.Process{ID: fmt.Sprint("node", index), Host: fmt.Sprint("host", index%2)}})
 	}
-	n.spec = n.Cluster.Nodes[0]
+	h.spec = h.Cluster.Nodes[0]
 	for machineGiB, expectedMiB := range map[int64]int64{32: 4096, 16: 3584, 8: 1792} {
-		if actualMiB := n.getMemoryBudget(memoryLimits{machineGiB << 30, math.MaxInt64}) >> 20; actualMiB != expectedMiB {
+		if actualMiB := h.getMemoryBudget(memoryLimits{machineGiB << 30, math.MaxInt64}) >> 20; actualMiB != expectedMiB {
 			t.Errorf("budget=%d MiB on a machine of %d GiB, expected %d", actualMiB, machineGiB, expectedMiB)
 		}
 	}
 }
 
 func TestBudgetFitsContainer(t *testing.T) {
-	n := &node{Options: Options{Cluster: config.NewCluster(), Logger: slog.New(slog.DiscardHandler)}}
-	if actualMiB := n.getMemoryBudget(memoryLimits{machine: 64 << 30, controlGroup: 1 << 30}) >> 20; actualMiB != 896 {
+	h := &Host{Options: Options{Cluster: config.NewCluster(), Logger: slog.New(slog.DiscardHandler)}}
+	if actualMiB := h.getMemoryBudget(memoryLimits{machine: 64 << 30, controlGroup: 1 << 30}) >> 20; actualMiB != 896 {
 		t.Errorf("budget=%d MiB in a container of 1 GiB, expected 896", actualMiB)
 	}
 }
 
 func TestNodesOfHostShareContainerUnlessEachHasItsOwn(t *testing.T) {
 	for hasOwnLimit, expectedMiB := range map[bool]int64{false: 224, true: 896} {
-		n := &node{Options: Options{Cluster: config.NewCluster(), NodeID: "node0", HasOwnMemoryLimit: hasOwnLimit, Logger: slog.New(slog.DiscardHandler)}}
+		h := &Host{Options: Options{Cluster: config.NewCluster(), NodeID: "node0", HasOwnMemoryLimit: hasOwnLimit, Logger: slog.New(slog.DiscardHandler)}}
 		for index := range 4 {
-			n.Cluster.Nodes = append(n.Cluster.Nodes, config.Node{Process: config.Process{ID: fmt.Sprint("node", index)}})
+			h.Cluster.Nodes = append(h.Cluster.Nodes, config.Node{Process: config.Process{ID: fmt.Sprint("node", index)}})
 		}
-		if actualMiB := n.getMemoryBudget(memoryLimits{machine: 64 << 30, controlGroup: 1 << 30}) >> 20; actualMiB != expectedMiB {
+		if actualMiB := h.getMemoryBudget(memoryLimits{machine: 64 << 30, controlGroup: 1 << 30}) >> 20; actualMiB != expectedMiB {
 			t.Errorf("budget=%d MiB in a container of 1 GiB with has_own_limit=%t, expected %d", actualMiB, hasOwnLimit, expectedMiB)
 		}
 	}

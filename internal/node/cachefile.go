@@ -44,10 +44,10 @@ type cacheContents[T any] struct {
 	Value *T
 }
 
-func newCacheFile[T any](n *node, name string) *cacheFile[T] {
+func newCacheFile[T any](h *Host, name string) *cacheFile[T] {
 	return &cacheFile[T]{
-		fileSystem: n.FS, path: n.FS.PathJoin(n.spec.DataDirectory, name), logger: n.Logger, changed: wakeup.New(),
-		owner: fmt.Sprintf("cluster=%s shard=%d node=%s", n.Cluster.ID, n.spec.Shard, n.NodeID),
+		fileSystem: h.FS, path: h.FS.PathJoin(h.spec.DataDirectory, name), logger: h.Logger, changed: wakeup.New(),
+		owner: fmt.Sprintf("cluster=%s shard=%d node=%s", h.Cluster.ID, h.spec.Shard, h.NodeID),
 	}
 }
 

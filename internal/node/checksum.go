@@ -52,18 +52,18 @@ func (c *checksumJobs) find(sequence gtid.Sequence) *checksumJob {
 
 // startChecksum captures the state, which must end at id, and scans it in the
 // background.
-func (i *instance) startChecksum(id gtid.GTID) error {
-	state, err := i.engine.NewSnapshot()
+func (r *ReplicaRuntime) startChecksum(id gtid.GTID) error {
+	state, err := r.engine.NewSnapshot()
 	if err != nil {
 		return fmt.Errorf("capture the state at gtid=%s: %w", id, err)
 	}
-	ctx, cancel := context.WithCancel(i.ctx)
+	ctx, cancel := context.WithCancel(r.ctx)
 	job := &checksumJob{cancel: cancel, done: make(chan struct{}), result: nodeapi.Checksum{GTID: id}}
-	i.applier.checksums.add(job)
-	i.spawn(func(context.Context) error {
+	r.applier.checksums.add(job)
+	r.spawn(func(context.Context) error {
 		defer close(job.done)
 		defer cancel()
-		checksum, err := i.repairs.ComputeChecksum(ctx, state)
+		checksum, err := r.repairs.ComputeChecksum(ctx, state)
 		job.result.Hash, job.result.KeyCount, job.err = checksum.Hash, checksum.KeyCount, err
 		if err == nil {
 			job.err = findDamagedCollections(ctx, state, &job.result)
@@ -95,15 +95,15 @@ func findDamagedCollections(ctx context.Context, state *storage.Snapshot, result
 }
 
 // waitForChecksum returns the checksum at the frame that ends at sequence.
-func (i *instance) waitForChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
+func (r *ReplicaRuntime) waitForChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
 	var job *checksumJob
-	err := i.waitUntil(ctx, func() bool {
-		isPassed := i.applier.finishedSequence.Load() >= uint64(sequence)
-		job = i.applier.checksums.find(sequence)
+	err := r.waitUntil(ctx, func() bool {
+		isPassed := r.applier.finishedSequence.Load() >= uint64(sequence)
+		job = r.applier.checksums.find(sequence)
 		return job != nil || isPassed
 	})
 	if err != nil {
-		return nodeapi.Checksum{}, fmt.Errorf("wait for sequence=%d, applied=%d: %w", sequence, i.engine.AppliedSequence(), err)
+		return nodeapi.Checksum{}, fmt.Errorf("wait for sequence=%d, applied=%d: %w", sequence, r.engine.AppliedSequence(), err)
 	}
 	if job == nil {
 		return nodeapi.Checksum{}, fmt.Errorf("no checksum at sequence=%d: the node has restarted or begun newer ones; verify again", sequence)

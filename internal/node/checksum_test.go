@@ -14,7 +14,7 @@ import (
 
 func TestVerifyNamesDamagedCollection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i := startDiskTasks(t, vfs.NewMem(), "voter")
+		r := startDiskTasks(t, vfs.NewMem(), "voter")
 		// Both hashes have one field. The last byte of a header is the count.
 		var builder writeset.Builder
 		for key, id := range map[string]string{"intact": "00000000000\x01", "damaged": "00000000000\x02"} {
@@ -22,12 +22,12 @@ func TestVerifyNamesDamagedCollection(t *testing.T) {
 			builder.PutElement([]byte("\x01"+id+"\x00hashfield"), []byte("value"))
 		}
 		builder.EndTransaction()
-		f := frame.Build(i.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: time.Now()}, builder.Bytes())
-		requireNoError(t, i.log.Append(f))
-		requireNoError(t, i.log.Sync())
-		requireNoError(t, i.apply([]frame.Frame{f}, true))
+		f := frame.Build(r.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: time.Now()}, builder.Bytes())
+		requireNoError(t, r.log.Append(f))
+		requireNoError(t, r.log.Sync())
+		requireNoError(t, r.apply([]frame.Frame{f}, true))
 
-		checksum, err := i.waitForChecksum(t.Context(), 1)
+		checksum, err := r.waitForChecksum(t.Context(), 1)
 		if expected := []string{`key="damaged": count=2 but member_count=1`}; err != nil || !slices.Equal(checksum.Damaged, expected) {
 			t.Errorf("checksum=%+v error=%v, expected damaged=%q", checksum, err, expected)
 		}

@@ -80,51 +80,51 @@ func (h *fullnessHistory) recordFullness(now time.Time, leaderEpoch gtid.Epoch, 
 }
 
 // watchClientHealth probes the node as a client would use it.
-func (i *instance) watchClientHealth(ctx context.Context) error {
+func (r *ReplicaRuntime) watchClientHealth(ctx context.Context) error {
 	var history fullnessHistory
 	for ctx.Err() == nil {
-		limitErr, portErr := i.limitConnections(), errors.Join(i.probeClientPort(ctx), i.executor.CheckProgress())
+		limitErr, portErr := r.limitConnections(), errors.Join(r.probeClientPort(ctx), r.executor.CheckProgress())
 		now := time.Now()
-		if i.clientHealth.recordProbe(now, errors.Join(portErr, limitErr)) {
-			if cause := i.clientHealth.getError(); cause != "" {
-				i.Logger.Error("clients cannot connect", "error", cause)
+		if r.clientHealth.recordProbe(now, errors.Join(portErr, limitErr)) {
+			if cause := r.clientHealth.getError(); cause != "" {
+				r.host.Logger.Error("clients cannot connect", "error", cause)
 			} else {
-				i.Logger.Info("clients can connect again")
+				r.host.Logger.Info("clients can connect again")
 			}
 		}
 		// Connections that a new client can replace, or that would follow the role, deserve a warning, but no handover.
-		leaderEpoch := i.executor.Progress().LeaderEpoch
-		if !history.recordFullness(now, leaderEpoch, i.server.NeedsHandover()) {
+		leaderEpoch := r.executor.Progress().LeaderEpoch
+		if !history.recordFullness(now, leaderEpoch, r.server.NeedsHandover()) {
 			limitErr = nil
 		}
-		i.admissionHealth.recordProbe(now, errors.Join(portErr, limitErr))
+		r.admissionHealth.recordProbe(now, errors.Join(portErr, limitErr))
 		if leaderEpoch != 0 {
 			wakeup.Sleep(ctx, primaryProbeInterval)
 		} else {
-			i.waitForElection(ctx, replicaProbeInterval)
+			r.waitForElection(ctx, replicaProbeInterval)
 		}
 	}
 	return nil
 }
 
-func (i *instance) waitForElection(ctx context.Context, timeout time.Duration) {
+func (r *ReplicaRuntime) waitForElection(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	i.executor.WaitForPrimary(ctx, i.executor.Progress().PrimaryEpoch)
+	r.executor.WaitForPrimary(ctx, r.executor.Progress().PrimaryEpoch)
 }
 
 // limitConnections keeps clients from the file descriptors that the log and storage
 // need. It returns an error if there is no room for another client.
-func (i *instance) limitConnections() error {
+func (r *ReplicaRuntime) limitConnections() error {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read the limit on open files: %w", err)
 	}
-	fileLimit, socketCount := int(min(limit.Cur, math.MaxInt32)), i.server.CountSockets()
+	fileLimit, socketCount := int(min(limit.Cur, math.MaxInt32)), r.server.CountSockets()
 	otherCount := max(0, countOpenFiles()-socketCount)
-	if connectionLimit := i.server.LimitSockets(fileLimit - fileLimit/descriptorReserveDivisor - otherCount); socketCount >= connectionLimit {
+	if connectionLimit := r.server.LimitSockets(fileLimit - fileLimit/descriptorReserveDivisor - otherCount); socketCount >= connectionLimit {
 		return fmt.Errorf("connection_count=%d has reached the limit that max_connections=%d and open_file_limit=%d set",
-			socketCount, i.Cluster.Settings.MaxConnections, fileLimit)
+			socketCount, r.host.Cluster.Settings.MaxConnections, fileLimit)
 	}
 	return nil
 }
@@ -141,9 +141,9 @@ func countOpenFiles() int {
 
 // probeClientPort connects to the node's advertised address and sends nothing. The
 // server closes such a connection as soon as it has accepted it.
-func (i *instance) probeClientPort(ctx context.Context) error {
-	acceptedCount, dialer := i.server.CountAccepted(), net.Dialer{Deadline: time.Now().Add(probeTimeout)}
-	socket, err := dialer.DialContext(ctx, "tcp", i.spec.Client.Address)
+func (r *ReplicaRuntime) probeClientPort(ctx context.Context) error {
+	acceptedCount, dialer := r.server.CountAccepted(), net.Dialer{Deadline: time.Now().Add(probeTimeout)}
+	socket, err := dialer.DialContext(ctx, "tcp", r.host.spec.Client.Address)
 	if err == nil {
 		defer socket.Close()
 		if err = errors.Join(socket.SetDeadline(dialer.Deadline), socket.(*net.TCPConn).CloseWrite()); err == nil {
@@ -151,8 +151,8 @@ func (i *instance) probeClientPort(ctx context.Context) error {
 		}
 	}
 	// A listener that accepts others meanwhile is only busy.
-	if err == nil || (socket != nil || os.IsTimeout(err)) && i.server.CountAccepted() != acceptedCount {
+	if err == nil || (socket != nil || os.IsTimeout(err)) && r.server.CountAccepted() != acceptedCount {
 		return nil
 	}
-	return fmt.Errorf("client address=%s accepts no connection: %w", i.spec.Client.Address, err)
+	return fmt.Errorf("client address=%s accepts no connection: %w", r.host.spec.Client.Address, err)
 }

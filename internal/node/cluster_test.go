@@ -34,23 +34,23 @@ const (
 	socketBufferSize = 64 << 10
 )
 
-// openInstance returns an instance that runs nothing yet.
-func openInstance(t testing.TB, fileSystem vfs.FS, root, id string, dial network.DialFunc) *instance {
+// openRuntime returns a runtime that runs nothing yet.
+func openRuntime(t testing.TB, fileSystem vfs.FS, root, id string, dial network.DialFunc) *ReplicaRuntime {
 	t.Helper()
 	settings := config.Settings{MemoryBudget: 64 << 20, LogRetention: 64 << 30}
-	n := &node{Options: Options{Cluster: &config.Cluster{ID: "test", Settings: settings}, NodeID: id, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}}
-	n.startedAt, n.routesKnown, n.limiter = time.Now(), make(chan struct{}), rate.NewLimiter(100<<20, catchUpBurstSize)
-	n.metrics, n.routes = newMetrics(n), discovery.NewTable("test", 0, nil)
-	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
+	h := &Host{Options: Options{Cluster: &config.Cluster{ID: "test", Settings: settings}, NodeID: id, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}}
+	h.startedAt, h.routesKnown, h.limiter = time.Now(), make(chan struct{}), rate.NewLimiter(100<<20, catchUpBurstSize)
+	h.metrics, h.routes = newMetrics(h), discovery.NewTable("test", 0, nil)
+	h.diskMetrics = newDiskMetrics(h.metrics.registry, &h.diskReport)
 	var err error
-	n.Network, err = network.New(network.Options{Dial: dial})
+	h.Network, err = network.New(network.Options{Dial: dial})
 	requireNoError(t, err)
-	requireNoError(t, n.openDirectory(filepath.Join(root, id)))
-	n.shardClock = n.loadShardClock()
-	d, err := n.openDisk()
+	requireNoError(t, h.openDirectory(filepath.Join(root, id)))
+	h.shardClock = h.loadShardClock()
+	d, err := h.openDisk()
 	requireNoError(t, err)
-	n.instance.Store(n.newInstance(t.Context(), d))
-	return n.instance.Load()
+	h.runtime.Store(h.newRuntime(t.Context(), d))
+	return h.runtime.Load()
 }
 
 // testShard is the replication of a shard's voters in one process. It is also their store.
@@ -62,9 +62,9 @@ type testShard struct {
 	view  topology.ShardView
 }
 
-// testVoter is an instance with the faults that it suffers.
+// testVoter is a runtime with the faults that it suffers.
 type testVoter struct {
-	*instance
+	*ReplicaRuntime
 	listener *bufconn.Listener
 	// isDeaf delays the reads of the connections that it has dialed, which include its streams.
 	isDeaf atomic.Bool
@@ -95,11 +95,11 @@ func startShard(t testing.TB, disk vfs.FS, root string) *testShard {
 
 func (s *testShard) addVoter(disk vfs.FS, root, id string) {
 	v := &testVoter{listener: bufconn.Listen(socketBufferSize)}
-	v.instance = openInstance(s.t, errorfs.Wrap(disk, errorfs.InjectorFunc(v.interceptOperation)), root, id, func(ctx context.Context, address string) (net.Conn, error) {
+	v.ReplicaRuntime = openRuntime(s.t, errorfs.Wrap(disk, errorfs.InjectorFunc(v.interceptOperation)), root, id, func(ctx context.Context, address string) (net.Conn, error) {
 		return s.dial(ctx, v, address)
 	})
-	v.setRoutes(topology.NewRoutes(1))
-	v.records, v.shutDown = s, sync.OnceValue(func() error {
+	v.host.setRoutes(topology.NewRoutes(1))
+	v.host.records, v.shutDown = s, sync.OnceValue(func() error {
 		v.stop(nil)
 		return v.close()
 	})
@@ -111,7 +111,7 @@ func (s *testShard) addVoter(disk vfs.FS, root, id string) {
 
 func (s *testShard) dial(ctx context.Context, from *testVoter, address string) (net.Conn, error) {
 	for _, v := range s.voters {
-		if v.NodeID != address {
+		if v.host.NodeID != address {
 			continue
 		}
 		if connection, err := v.listener.DialContext(ctx); err == nil {
@@ -143,7 +143,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 }
 
 func (v *testVoter) interceptOperation(operation errorfs.Op) error {
-	if intercept := v.beforeSync.Load(); intercept != nil && operation.Kind == errorfs.OpFileSyncData && filepath.Dir(operation.Path) == v.directory.LogPath() && filepath.Ext(operation.Path) == ".log" {
+	if intercept := v.beforeSync.Load(); intercept != nil && operation.Kind == errorfs.OpFileSyncData && filepath.Dir(operation.Path) == v.host.directory.LogPath() && filepath.Ext(operation.Path) == ".log" {
 		return (*intercept)()
 	}
 	return nil
@@ -161,7 +161,7 @@ func (v *testVoter) proposeControlFrames(ctx context.Context) error {
 
 func (s *testShard) publishView() {
 	for _, v := range s.voters {
-		v.view.Store(new(s.view))
+		v.host.view.Store(new(s.view))
 		v.viewChanged.Notify()
 	}
 }
@@ -223,6 +223,6 @@ func (s *testShard) write(valueSize int) (sequence gtid.Sequence) {
 func (s *testShard) waitUntilApplied(sequence gtid.Sequence, voters ...*testVoter) {
 	s.t.Helper()
 	for _, v := range voters {
-		s.waitUntil(fmt.Sprintf("node=%s to apply sequence=%d", v.NodeID, sequence), func() bool { return v.engine.AppliedSequence() >= sequence })
+		s.waitUntil(fmt.Sprintf("node=%s to apply sequence=%d", v.host.NodeID, sequence), func() bool { return v.engine.AppliedSequence() >= sequence })
 	}
 }

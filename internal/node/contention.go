@@ -42,16 +42,16 @@ func (t schedulingTimes) computeWaitPercent(previous schedulingTimes, lastPercen
 }
 
 // watchContention keeps waitPercent current on a voter (E9).
-func (i *instance) watchContention(ctx context.Context) error {
-	i.waitPercent.Store(election.MaxWaitPercent)
+func (r *ReplicaRuntime) watchContention(ctx context.Context) error {
+	r.waitPercent.Store(election.MaxWaitPercent)
 	previous, startedAt, percent := readSchedulingTimes(), time.Now(), 0
 	for wakeup.Sleep(ctx, contentionInterval) {
-		if !i.getProgress().IsVoter {
+		if !r.getProgress().IsVoter {
 			continue
 		}
 		current := readSchedulingTimes()
 		if percent, previous = current.computeWaitPercent(previous, percent), current; time.Since(startedAt) >= startupDuration {
-			i.waitPercent.Store(int64(percent))
+			r.waitPercent.Store(int64(percent))
 		}
 	}
 	return nil

@@ -42,50 +42,50 @@ type diskUse struct {
 }
 
 // openDirectory opens and locks the data directory at path.
-func (n *node) openDirectory(path string) (err error) {
-	n.spaceMeter.layout = datadir.Layout{FS: n.FS, Path: path}
-	n.stateWaiter.FS, n.stateWaiter.Logger, n.stateWaiter.ObserveFailure = n.FS, n.Logger, n.spaceMeter.observeFailure
-	if err := n.releaseStartSpace(); err != nil {
+func (h *Host) openDirectory(path string) (err error) {
+	h.spaceMeter.layout = datadir.Layout{FS: h.FS, Path: path}
+	h.stateWaiter.FS, h.stateWaiter.Logger, h.stateWaiter.ObserveFailure = h.FS, h.Logger, h.spaceMeter.observeFailure
+	if err := h.releaseStartSpace(); err != nil {
 		return err
 	}
-	n.directory, err = datadir.Open(datadir.Options{
-		FS: stateFS{n.FS, &n.stateWaiter}, Path: path, ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Logger: n.Logger,
+	h.directory, err = datadir.Open(datadir.Options{
+		FS: stateFS{h.FS, &h.stateWaiter}, Path: path, ClusterID: h.Cluster.ID, Shard: h.spec.Shard, NodeID: h.NodeID, Logger: h.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	n.rebuilder = n.newRebuilder()
-	if err := n.directory.RaiseFormatVersion(shard.MinFormatVersion); err != nil {
-		return errors.Join(err, n.directory.Close())
+	h.rebuilder = h.newRebuilder()
+	if err := h.directory.RaiseFormatVersion(shard.MinFormatVersion); err != nil {
+		return errors.Join(err, h.directory.Close())
 	}
 	return nil
 }
 
 // openDisk opens the storage engine and a log that contains what it has applied.
-func (n *node) openDisk() (disk, error) {
-	if err := n.releaseStartSpace(); err != nil {
+func (h *Host) openDisk() (disk, error) {
+	if err := h.releaseStartSpace(); err != nil {
 		return disk{}, err
 	}
-	usage, err := n.spaceMeter.measure()
+	usage, err := h.spaceMeter.measure()
 	if err != nil {
 		return disk{}, err
 	}
-	budget := n.getMemoryBudget(readMemoryLimits())
+	budget := h.getMemoryBudget(readMemoryLimits())
 	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
-	storageOptions := n.newStorageOptions(n.directory.StoragePath(), usage, budget)
+	storageOptions := h.newStorageOptions(h.directory.StoragePath(), usage, budget)
 	storageOptions.SyncLog = func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) }
 	engine, err := storage.Open(storageOptions)
 	if err != nil {
 		return disk{}, err
 	}
-	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: n.FS, Logger: n.Logger, MustYield: engine.IsReclaimUrgent, ObserveFailure: n.spaceMeter.observeFailure}}
-	logOptions := wal.Options{FS: &use.logFS, CacheSize: getLogTailSize(budget), RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
+	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: h.FS, Logger: h.Logger, MustYield: engine.IsReclaimUrgent, ObserveFailure: h.spaceMeter.observeFailure}}
+	logOptions := wal.Options{FS: &use.logFS, CacheSize: getLogTailSize(budget), RetentionSize: h.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
 	// A segment's first batch may exceed its size.
 	if limit := fsutil.GetMaxFileSize() / 4; limit < min(logOptions.RetentionSize, maxSegmentSize) {
 		logOptions.SegmentSize = limit
 	}
-	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
-		n.Logger.Error("a synced frame of the log is damaged; the node votes only for logs that have it, if its seal is intact, and otherwise not until a primary adds it again")
+	log, err = lifecycle.OpenLog(h.directory, engine.Applied(), logOptions, func() {
+		h.Logger.Error("a synced frame of the log is damaged; the node votes only for logs that have it, if its seal is intact, and otherwise not until a primary adds it again")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
@@ -94,29 +94,29 @@ func (n *node) openDisk() (disk, error) {
 }
 
 // newStorageOptions returns the options of an engine in directory, on a disk with usage, for the node's memory budget.
-func (n *node) newStorageOptions(directory string, usage fsutil.Space, budget int64) storage.Options {
+func (h *Host) newStorageOptions(directory string, usage fsutil.Space, budget int64) storage.Options {
 	return storage.Options{
-		FS: n.FS, Directory: directory, MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
-		DiskSize: int64(usage.GetSize()), GetAvailableSize: n.measureAvailableSize,
-		ObserveOutOfSpace: n.spaceMeter.observeFailure, GetFormatVersion: n.FormatVersion,
+		FS: h.FS, Directory: directory, MemoryBudget: budget - getHeapReserve(budget), Logger: h.Logger,
+		DiskSize: int64(usage.GetSize()), GetAvailableSize: h.measureAvailableSize,
+		ObserveOutOfSpace: h.spaceMeter.observeFailure, GetFormatVersion: h.FormatVersion,
 	}
 }
 
 // getLogRetention returns how many bytes of log to keep on a file system of these sizes.
-func (n *node) getLogRetention(totalSize, availableSize uint64) int64 {
-	return min(int64(n.Cluster.Settings.LogRetention), int64(max(availableSize/logAvailableShare, totalSize/logTotalShare)))
+func (h *Host) getLogRetention(totalSize, availableSize uint64) int64 {
+	return min(int64(h.Cluster.Settings.LogRetention), int64(max(availableSize/logAvailableShare, totalSize/logTotalShare)))
 }
 
 func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }
 
 // runMaintenance starts the disk's monitors. It
 // purges the log to its retention (T6) and settles discards (F6).
-func (i *instance) runMaintenance(ctx context.Context) error {
+func (r *ReplicaRuntime) runMaintenance(ctx context.Context) error {
 	for _, task := range []func(context.Context) error{
-		i.runRetention, i.runScrubs, i.runBudgetForecasts, i.repairs.RunRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor, i.waitForLogSpace,
-		i.repairs.RunStagingCleanup,
+		r.runRetention, r.runScrubs, r.runBudgetForecasts, r.repairs.RunRepairs, r.runSpaceMonitor, r.runVoterSpaceMonitor, r.waitForLogSpace,
+		r.repairs.RunStagingCleanup,
 	} {
-		i.spawn(task)
+		r.spawn(task)
 	}
 	ticker := time.NewTicker(maintainInterval)
 	defer ticker.Stop()
@@ -126,15 +126,15 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if err := lifecycle.CheckUnappliedLog(i.log, i.engine.AppliedSequence()); err != nil {
+		if err := lifecycle.CheckUnappliedLog(r.log, r.engine.AppliedSequence()); err != nil {
 			return err
 		}
-		purgeLimit := min(i.engine.Durable(), i.donor.RetainedSequence(), i.repairs.GetPurgeLimit())
-		if report := i.diskReport.get(); report.TotalBytes > 0 {
-			i.log.SetRetentionSize(i.getLogRetention(report.TotalBytes, report.AvailableBytes))
+		purgeLimit := min(r.engine.Durable(), r.donor.RetainedSequence(), r.repairs.GetPurgeLimit())
+		if report := r.host.diskReport.get(); report.TotalBytes > 0 {
+			r.log.SetRetentionSize(r.host.getLogRetention(report.TotalBytes, report.AvailableBytes))
 		}
-		if err := lifecycle.MaintainLog(i.log, i.getProgress(), purgeLimit); err != nil {
-			i.Logger.Warn("maintain the log", "error", err)
+		if err := lifecycle.MaintainLog(r.log, r.getProgress(), purgeLimit); err != nil {
+			r.host.Logger.Warn("maintain the log", "error", err)
 		}
 	}
 }

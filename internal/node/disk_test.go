@@ -45,39 +45,39 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-// startDiskTasks returns an instance that runs only tasks, on what the test publishes.
-func startDiskTasks(t *testing.T, fileSystem *vfs.MemFS, id string, tasks ...func(*instance, context.Context) error) *instance {
+// startDiskTasks returns a runtime that runs only tasks, on what the test publishes.
+func startDiskTasks(t *testing.T, fileSystem *vfs.MemFS, id string, tasks ...func(*ReplicaRuntime, context.Context) error) *ReplicaRuntime {
 	t.Helper()
-	i := openInstance(t, sizedFS{fileSystem}, "/", id, nil)
+	r := openRuntime(t, sizedFS{fileSystem}, "/", id, nil)
 	for _, task := range tasks {
-		i.spawn(func(ctx context.Context) error { return task(i, ctx) })
+		r.spawn(func(ctx context.Context) error { return task(r, ctx) })
 	}
-	t.Cleanup(func() { requireNoError(t, i.close()) })
-	return i
+	t.Cleanup(func() { requireNoError(t, r.close()) })
+	return r
 }
 
-// appendFrame publishes a new frame as a replica would, and waits until the instance is idle.
-func appendFrame(t *testing.T, i *instance, payloadSize int, progress shard.Progress) {
+// appendFrame publishes a new frame as a replica would, and waits until the runtime is idle.
+func appendFrame(t *testing.T, r *ReplicaRuntime, payloadSize int, progress shard.Progress) {
 	t.Helper()
-	header := frame.Header{Kind: frame.KindEpochStart, Epoch: i.log.Last().Epoch + 1, Count: 1, Time: time.Now()}
-	i.step(func(*protocol.Replica) {
-		requireNoError(t, i.log.Append(frame.Build(i.log.Last(), header, make([]byte, payloadSize))))
-		progress.Last, progress.Synced, progress.Verified = i.log.Last().Sequence, i.log.Synced(), true
-		effects{i.transport, i}.Publish(progress, tree.ParentState{})
+	header := frame.Header{Kind: frame.KindEpochStart, Epoch: r.log.Last().Epoch + 1, Count: 1, Time: time.Now()}
+	r.step(func(*protocol.Replica) {
+		requireNoError(t, r.log.Append(frame.Build(r.log.Last(), header, make([]byte, payloadSize))))
+		progress.Last, progress.Synced, progress.Verified = r.log.Last().Sequence, r.log.Synced(), true
+		effects{r.transport, r}.Publish(progress, tree.ParentState{})
 	})
 	synctest.Wait()
 }
 
 func TestFrameThatReplacesATruncatedOneIsSynced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i := startDiskTasks(t, vfs.NewMem(), "node", (*instance).runSyncer)
-		appendFrame(t, i, 10, shard.Progress{})
-		appendFrame(t, i, 10, shard.Progress{})
+		r := startDiskTasks(t, vfs.NewMem(), "node", (*ReplicaRuntime).runSyncer)
+		appendFrame(t, r, 10, shard.Progress{})
+		appendFrame(t, r, 10, shard.Progress{})
 		time.Sleep(time.Second)
-		requireNoError(t, i.log.Truncate(1))
-		appendFrame(t, i, 20, shard.Progress{})
+		requireNoError(t, r.log.Truncate(1))
+		appendFrame(t, r, 20, shard.Progress{})
 		time.Sleep(time.Second)
-		if synced := i.log.Synced(); synced != 2 {
+		if synced := r.log.Synced(); synced != 2 {
 			t.Errorf("synced=%d, expected 2", synced)
 		}
 	})
@@ -86,11 +86,11 @@ func TestFrameThatReplacesATruncatedOneIsSynced(t *testing.T) {
 func TestCrashAfterStorageFlushKeepsTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewCrashableMem()
-		i := startDiskTasks(t, fileSystem, "relay", (*instance).runSyncer, (*instance).runApplier)
-		appendFrame(t, i, 10, shard.Progress{Commit: 1})
+		r := startDiskTasks(t, fileSystem, "relay", (*ReplicaRuntime).runSyncer, (*ReplicaRuntime).runApplier)
+		appendFrame(t, r, 10, shard.Progress{Commit: 1})
 		time.Sleep(2 * lazySyncInterval)
-		appendFrame(t, i, 10, shard.Progress{Commit: 2})
-		requireNoError(t, i.engine.Flush())
+		appendFrame(t, r, 10, shard.Progress{Commit: 2})
+		requireNoError(t, r.engine.Flush())
 
 		restarted := startDiskTasks(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), "relay")
 		if base, last, applied := restarted.log.Base(), restarted.log.Last().Sequence, restarted.engine.AppliedSequence(); base != 0 || last != 2 || applied != 2 {
@@ -103,20 +103,20 @@ func TestLogsOfFourNodesLeaveSpaceOnTheirFileSystem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const frameSize = 256 << 10
 		fileSystem := vfs.NewMem()
-		var instances []*instance
+		var runtimes []*ReplicaRuntime
 		for index := range 4 {
-			instances = append(instances, startDiskTasks(t, fileSystem, fmt.Sprint("voter", index), (*instance).runApplier, (*instance).runMaintenance))
+			runtimes = append(runtimes, startDiskTasks(t, fileSystem, fmt.Sprint("voter", index), (*ReplicaRuntime).runApplier, (*ReplicaRuntime).runMaintenance))
 		}
 		for range testDiskSize / 3 / frameSize {
-			for _, i := range instances {
-				appendFrame(t, i, frameSize, shard.Progress{IsVoter: true, Commit: i.log.Last().Sequence})
-				requireNoError(t, errors.Join(i.log.Sync(), i.engine.Flush()))
+			for _, r := range runtimes {
+				appendFrame(t, r, frameSize, shard.Progress{IsVoter: true, Commit: r.log.Last().Sequence})
+				requireNoError(t, errors.Join(r.log.Sync(), r.engine.Flush()))
 			}
 			time.Sleep(maintainInterval)
 		}
-		for _, i := range instances {
-			if report := i.diskReport.get(); report.Space != nodeapi.SpaceOK || i.log.Size() < testDiskSize/10 {
-				t.Errorf("node=%s has log_size=%d and disk=%+v, expected space=ok and a log of at least a tenth of it", i.NodeID, i.log.Size(), report)
+		for _, r := range runtimes {
+			if report := r.host.diskReport.get(); report.Space != nodeapi.SpaceOK || r.log.Size() < testDiskSize/10 {
+				t.Errorf("node=%s has log_size=%d and disk=%+v, expected space=ok and a log of at least a tenth of it", r.host.NodeID, r.log.Size(), report)
 			}
 		}
 	})

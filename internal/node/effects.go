@@ -19,114 +19,114 @@ type recordStore interface {
 	RaiseMarks(ctx context.Context, shardID int, marks shard.StoredMarks) error
 }
 
-// effects implements protocol.Effects. Its methods run under the instance's
+// effects implements protocol.Effects. Its methods run under the runtime's
 // mutex, so each hands its work to a goroutine.
 type effects struct {
 	*peer.Transport
-	i *instance
+	runtime *ReplicaRuntime
 }
 
 func (e effects) SaveState(state shard.DurableState) {
-	e.i.spawn(func(context.Context) error {
-		if err := e.i.directory.SaveState(state); err != nil {
+	e.runtime.spawn(func(context.Context) error {
+		if err := e.runtime.host.directory.SaveState(state); err != nil {
 			return fmt.Errorf("save the durable state: %w", err) // D5
 		}
-		e.i.step(func(replica *protocol.Replica) { replica.HandleStateSaved(state) })
+		e.runtime.step(func(replica *protocol.Replica) { replica.HandleStateSaved(state) })
 		return nil
 	})
 }
 
 func (e effects) TruncateLog(sequence gtid.Sequence) {
-	e.i.spawn(func(context.Context) error {
-		if err := e.i.log.Truncate(sequence); err != nil {
+	e.runtime.spawn(func(context.Context) error {
+		if err := e.runtime.log.Truncate(sequence); err != nil {
 			return fmt.Errorf("truncate the log after sequence=%d: %w", sequence, err)
 		}
-		e.i.step((*protocol.Replica).HandleTruncated)
+		e.runtime.step((*protocol.Replica).HandleTruncated)
 		return nil
 	})
 }
 
 func (e effects) CompareLog(candidate string, query protocol.LogQuery) {
-	e.i.spawn(func(context.Context) error {
-		report := query.Compare(e.i.NodeID, e.i.log)
-		e.i.step(func(replica *protocol.Replica) { replica.HandleLogCompared(candidate, report) })
+	e.runtime.spawn(func(context.Context) error {
+		report := query.Compare(e.runtime.host.NodeID, e.runtime.log)
+		e.runtime.step(func(replica *protocol.Replica) { replica.HandleLogCompared(candidate, report) })
 		return nil
 	})
 }
 
 func (e effects) Rebuild(donors []string) {
-	e.i.spawn(func(ctx context.Context) error { return e.i.rebuild(ctx, donors) })
+	e.runtime.spawn(func(ctx context.Context) error { return e.runtime.rebuild(ctx, donors) })
 }
 
-func (e effects) CancelRebuild() { e.i.stop(lifecycle.RestartUnchanged("cancel the rebuild")) }
+func (e effects) CancelRebuild() { e.runtime.stop(lifecycle.RestartUnchanged("cancel the rebuild")) }
 
-func (n *node) isInOtherRegion(adminAddress string) bool {
-	for _, spec := range n.view.Load().Nodes {
+func (h *Host) isInOtherRegion(adminAddress string) bool {
+	for _, spec := range h.view.Load().Nodes {
 		if spec.AdminAddress == adminAddress {
-			return spec.Region != n.spec.Region
+			return spec.Region != h.spec.Region
 		}
 	}
 	return false
 }
 
 func (e effects) ReadBoot() {
-	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (shard.BootView, error) {
+	callStore(e.runtime, (*protocol.Replica).HandleBootView, func(ctx context.Context) (shard.BootView, error) {
 		// Without routes the node could lead, and yet answer no client.
 		select {
-		case <-e.i.routesKnown:
+		case <-e.runtime.host.routesKnown:
 		case <-ctx.Done():
 			return shard.BootView{}, fmt.Errorf("wait for the cluster's routes: %w", ctx.Err())
 		}
-		return e.i.records.ReadBoot(ctx, e.i.spec.Shard, e.i.NodeID)
+		return e.runtime.host.records.ReadBoot(ctx, e.runtime.host.spec.Shard, e.runtime.host.NodeID)
 	})
 }
 
 func (e effects) SwapShard(record shard.Record) {
-	callStore(e.i, (*protocol.Replica).HandleRecord, func(ctx context.Context) (shard.Record, error) {
-		return e.i.records.SwapShard(ctx, e.i.spec.Shard, record)
+	callStore(e.runtime, (*protocol.Replica).HandleRecord, func(ctx context.Context) (shard.Record, error) {
+		return e.runtime.host.records.SwapShard(ctx, e.runtime.host.spec.Shard, record)
 	})
 }
 
 func (e effects) RaiseMarks(marks shard.StoredMarks) {
-	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, e.i.records.RaiseMarks(ctx, e.i.spec.Shard, marks)
+	callStore(e.runtime, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, e.runtime.host.records.RaiseMarks(ctx, e.runtime.host.spec.Shard, marks)
 	})
 }
 
 // callStore passes the result of request to handle. The protocol repeats a
 // request that fails. A request may outlast its first repetitions, so that a
 // distant or slow store still answers.
-func callStore[T any](i *instance, handle func(*protocol.Replica, T), request func(context.Context) (T, error)) {
+func callStore[T any](r *ReplicaRuntime, handle func(*protocol.Replica, T), request func(context.Context) (T, error)) {
 	const timeout = 4 * protocol.StoreTimeout
-	i.spawn(func(ctx context.Context) error {
+	r.spawn(func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		result, err := request(ctx)
 		if err != nil {
-			i.metrics.storeFailures.Inc()
-			i.Logger.Debug("store request failed", "error", err)
+			r.host.metrics.storeFailures.Inc()
+			r.host.Logger.Debug("store request failed", "error", err)
 			return nil
 		}
-		i.step(func(replica *protocol.Replica) { handle(replica, result) })
+		r.step(func(replica *protocol.Replica) { handle(replica, result) })
 		return nil
 	})
 }
 
 func (e effects) Publish(progress shard.Progress, state tree.ParentState) {
 	e.PublishParentState(state)
-	if progress == e.i.progress {
+	if progress == e.runtime.progress {
 		return
 	}
-	if progress.Commit != e.i.progress.Commit {
-		e.i.commit.Store(uint64(progress.Commit))
-		e.i.committed.Notify()
+	if progress.Commit != e.runtime.progress.Commit {
+		e.runtime.commit.Store(uint64(progress.Commit))
+		e.runtime.committed.Notify()
 	}
-	e.i.progress = progress
-	e.i.executor.Observe(progress)
+	e.runtime.progress = progress
+	e.runtime.executor.Observe(progress)
 }
 
 func (e effects) Report(event shard.Event) {
-	e.i.events.add(event)
-	e.i.metrics.observeEvent(event)
-	e.i.Logger.Info(string(event.Kind), "epoch", event.Epoch, "detail", event.Detail)
+	e.runtime.host.events.add(event)
+	e.runtime.host.metrics.observeEvent(event)
+	e.runtime.host.Logger.Info(string(event.Kind), "epoch", event.Epoch, "detail", event.Detail)
 }

@@ -11,7 +11,7 @@ import (
 
 // serveExcluded sends the node's discarded and errant frames, or else the undecided ones. A trailer says
 // that they are all that it holds, or why they may not be.
-func (n *node) serveExcluded(writer http.ResponseWriter, request *http.Request) {
+func (h *Host) serveExcluded(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Trailer", nodeapi.ResultTrailer)
 	result := nodeapi.ResultComplete
@@ -22,18 +22,18 @@ func (n *node) serveExcluded(writer http.ResponseWriter, request *http.Request) 
 		}
 		return err
 	}
-	if err := n.visitExcluded(sendFrame); err != nil {
+	if err := h.visitExcluded(sendFrame); err != nil {
 		result = err.Error()
 	}
 	writer.Header().Set(nodeapi.ResultTrailer, result)
 }
 
-func (n *node) visitExcluded(visit func(f frame.Frame, isUndecided bool) error) error {
-	i := n.instance.Load()
-	if i == nil || !i.diskUsers.TryRLock() {
+func (h *Host) visitExcluded(visit func(f frame.Frame, isUndecided bool) error) error {
+	r := h.runtime.Load()
+	if r == nil || !r.diskUsers.TryRLock() {
 		return errOpening
 	}
-	defer i.diskUsers.RUnlock()
-	epochs, err := i.engine.ReadEpochRanges()
-	return errors.Join(err, i.log.FinalizeDiscards(i.getCommit()), audit.VisitExcluded(n.directory.Layout, audit.NewHistory(i.log, epochs), visit))
+	defer r.diskUsers.RUnlock()
+	epochs, err := r.engine.ReadEpochRanges()
+	return errors.Join(err, r.log.FinalizeDiscards(r.getCommit()), audit.VisitExcluded(h.directory.Layout, audit.NewHistory(r.log, epochs), visit))
 }

@@ -23,14 +23,14 @@ func TestReadsStateViewAndRoutesOfVersion2(t *testing.T) {
 		t.Errorf("election=%+v, expected an origin, HasInherited and marks", election)
 	}
 
-	n := new(node)
-	n.FS, n.NodeID, n.Cluster, n.spec.DataDirectory = vfs.Default, "s0-voter1", &config.Cluster{ID: "upgrade-fixture"}, directory
-	view, err := newCacheFile[lineage.ViewFilter](n, viewFileName).read()
-	if err != nil || view.RecordRevision == 0 || !state.Election.Origin.IsSame(view.Record.Origin) || view.Nodes[n.NodeID].PeerAddress == "" ||
+	h := new(Host)
+	h.FS, h.NodeID, h.Cluster, h.spec.DataDirectory = vfs.Default, "s0-voter1", &config.Cluster{ID: "upgrade-fixture"}, directory
+	view, err := newCacheFile[lineage.ViewFilter](h, viewFileName).read()
+	if err != nil || view.RecordRevision == 0 || !state.Election.Origin.IsSame(view.Record.Origin) || view.Nodes[h.NodeID].PeerAddress == "" ||
 		view.Plan.FormatVersion != shard.FormatVersion2 {
 		t.Errorf("view=%+v with error %v, expected a record, a plan and the nodes", view, err)
 	}
-	routes, err := newCacheFile[topology.Routes](n, routesFileName).read()
+	routes, err := newCacheFile[topology.Routes](h, routesFileName).read()
 	if err != nil || len(routes.Shards) != 1 || len(routes.Shards[0].Nodes) == 0 {
 		t.Errorf("routes=%+v with error %v, expected one shard with nodes", routes, err)
 	}

@@ -22,23 +22,23 @@ const (
 )
 
 // FormatVersion implements peer.Format.
-func (n *node) FormatVersion() shard.FormatVersion { return n.directory.FormatVersion() }
+func (h *Host) FormatVersion() shard.FormatVersion { return h.directory.FormatVersion() }
 
 // RaiseFormatVersion implements peer.Format. It also informs the replica.
-func (n *node) RaiseFormatVersion(version shard.FormatVersion) error {
-	if version <= n.FormatVersion() {
+func (h *Host) RaiseFormatVersion(version shard.FormatVersion) error {
+	if version <= h.FormatVersion() {
 		return nil
 	}
-	err := shard.CurrentBuild.CheckFormat("node="+n.NodeID, version)
+	err := shard.CurrentBuild.CheckFormat("node="+h.NodeID, version)
 	if err == nil {
-		err = n.directory.RaiseFormatVersion(version)
+		err = h.directory.RaiseFormatVersion(version)
 	}
 	if err != nil {
-		n.Logger.Error("adopt the format version of a peer", "error", err)
+		h.Logger.Error("adopt the format version of a peer", "error", err)
 		return err
 	}
-	if i := n.instance.Load(); i != nil { // A node that starts without storage has none yet.
-		i.viewChanged.Notify()
+	if r := h.runtime.Load(); r != nil { // A node that starts without storage has none yet.
+		r.viewChanged.Notify()
 	}
 	return nil
 }
@@ -61,11 +61,11 @@ func (r *outdatedReader) getBuild() *shard.Build {
 }
 
 // checkReaderFormat serves the log and snapshots only to builds that can read them.
-func (n *node) checkReaderFormat(next http.HandlerFunc) http.HandlerFunc {
+func (h *Host) checkReaderFormat(next http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		build, active := shard.DecodeBuild(request.URL.Query()), n.FormatVersion()
+		build, active := shard.DecodeBuild(request.URL.Query()), h.FormatVersion()
 		if build.MaxFormatVersion < shard.MaxFormatVersion {
-			n.outdatedReader.latest.Store(&readerRequest{build, time.Now()})
+			h.outdatedReader.latest.Store(&readerRequest{build, time.Now()})
 		}
 		if err := build.CheckFormat("the reader of this shard's data", active); err != nil {
 			jsonhttp.WriteError(writer, jsonhttp.Errorf(http.StatusUpgradeRequired, "%v", err))
@@ -78,12 +78,12 @@ func (n *node) checkReaderFormat(next http.HandlerFunc) http.HandlerFunc {
 
 // donorTransport adopts a voter's format version before its data is read. It refuses any other donor that is ahead.
 type donorTransport struct {
-	node *node
+	node *Host
 	next http.RoundTripper
 }
 
-func (n *node) newDonorClient() *http.Client {
-	return &http.Client{Transport: donorTransport{n, n.Network.NewBulkHTTPClient(n.isInOtherRegion).Transport}}
+func (h *Host) newDonorClient() *http.Client {
+	return &http.Client{Transport: donorTransport{h, h.Network.NewBulkHTTPClient(h.isInOtherRegion).Transport}}
 }
 
 func (t donorTransport) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -5,40 +5,40 @@ import (
 	"example.com/cascade/internal/replication/hostmark"
 )
 
-func (n *node) openHostMark() {
-	if n.HostMarkPath == "" {
+func (h *Host) openHostMark() {
+	if h.HostMarkPath == "" {
 		return
 	}
 	var err error
-	if n.hostMark, err = hostmark.Open(n.HostMarkPath); err != nil {
-		n.reportHostMarkFailure(err)
+	if h.hostMark, err = hostmark.Open(h.HostMarkPath); err != nil {
+		h.reportHostMarkFailure(err)
 	}
 }
 
-func (n *node) closeHostMark() {
-	if n.hostMark != nil {
-		_ = n.hostMark.Close() // Nothing is buffered.
-		n.hostMark = nil
+func (h *Host) closeHostMark() {
+	if h.hostMark != nil {
+		_ = h.hostMark.Close() // Nothing is buffered.
+		h.hostMark = nil
 	}
 }
 
-func (n *node) reportHostMarkFailure(err error) {
-	n.Logger.Warn("cannot keep a mark in this machine's memory; only other nodes can notice a rollback of the disk", "error", err)
+func (h *Host) reportHostMarkFailure(err error) {
+	h.Logger.Warn("cannot keep a mark in this machine's memory; only other nodes can notice a rollback of the disk", "error", err)
 }
 
-func (n *node) getHostMarks() shard.Marks {
-	if n.hostMark == nil {
+func (h *Host) getHostMarks() shard.Marks {
+	if h.hostMark == nil {
 		return nil
 	}
-	return n.hostMark.GetMarks()
+	return h.hostMark.GetMarks()
 }
 
 func (e effects) SaveHostMark(mark shard.Mark) {
-	if e.i.hostMark == nil {
+	if e.runtime.host.hostMark == nil {
 		return
 	}
-	if err := e.i.hostMark.Save(mark); err != nil {
-		e.i.reportHostMarkFailure(err)
-		e.i.closeHostMark()
+	if err := e.runtime.host.hostMark.Save(mark); err != nil {
+		e.runtime.host.reportHostMarkFailure(err)
+		e.runtime.host.closeHostMark()
 	}
 }

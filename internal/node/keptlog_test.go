@@ -18,20 +18,20 @@ import (
 
 // reinstallForkedLog reinstalls the storage of a node whose log ends in the returned frame of 5 transactions,
 // from a donor that has transactionCount others of donorEpoch in their place.
-func reinstallForkedLog(t *testing.T, ownEpoch, donorEpoch gtid.Epoch, transactionCount int) (*node, disk, frame.Frame) {
+func reinstallForkedLog(t *testing.T, ownEpoch, donorEpoch gtid.Epoch, transactionCount int) (*Host, disk, frame.Frame) {
 	deposed, donor := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	common := donor.Commit(1, 10)
 	deposed.Replicate(common)
 	donor.Commit(donorEpoch, transactionCount)
-	n, replaced := newNodeWithoutStorage(t, donor, common), deposed.Commit(ownEpoch, 5)
-	log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+	h, replaced := newNodeWithoutStorage(t, donor, common), deposed.Commit(ownEpoch, 5)
+	log, err := wal.Open(wal.Options{FS: h.FS, Directory: h.directory.LogPath()})
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(log.Append(replaced), log.Sync(), log.Close()))
-	reinstalled := reinstallAndOpen(t, n)
+	reinstalled := reinstallAndOpen(t, h)
 	if last := reinstalled.log.Last(); last != donor.Log.Last() {
 		t.Fatalf("last=%s, expected %s", last, donor.Log.Last())
 	}
-	return n, reinstalled, replaced
+	return h, reinstalled, replaced
 }
 
 func requireOnlyFrame(t *testing.T, expected frame.Frame, visitFrames func(visit func(frame.Frame) error) error) {
@@ -48,14 +48,14 @@ func requireOnlyFrame(t *testing.T, expected frame.Frame, visitFrames func(visit
 
 func TestReinstallDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
 	for _, transactionCount := range []int{2, 5, 20} {
-		n, reinstalled, replaced := reinstallForkedLog(t, 1, 2, transactionCount)
-		if n.directory.State().Incarnation == "" {
+		h, reinstalled, replaced := reinstallForkedLog(t, 1, 2, transactionCount)
+		if h.directory.State().Incarnation == "" {
 			t.Errorf("the node has lost its incarnation with transaction_count=%d", transactionCount)
 		}
 		reinstalled.log.SetVerified(true)
 		requireNoError(t, lifecycle.MaintainLog(reinstalled.log, shard.Progress{Verified: true, Commit: reinstalled.log.Last().Sequence}, 0))
 		requireOnlyFrame(t, replaced, func(visit func(frame.Frame) error) error {
-			return wal.ReadFinalDiscards(n.FS, n.directory.DiscardPath(), visit)
+			return wal.ReadFinalDiscards(h.FS, h.directory.DiscardPath(), visit)
 		})
 	}
 }
@@ -63,12 +63,12 @@ func TestReinstallDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
 func TestReinstallKeepsLogOfLostBranchForAudit(t *testing.T) {
 	recovered := gtid.Epoch(1).NextGeneration()
 	for _, epochs := range [][2]gtid.Epoch{{1, recovered}, {1, 1 + gtid.RecoveryEpochGap}, {recovered, recovered + 1}} {
-		n, reinstalled, lost := reinstallForkedLog(t, epochs[0], epochs[1], 20)
-		if incarnation := n.directory.State().Incarnation; incarnation != "" {
+		h, reinstalled, lost := reinstallForkedLog(t, epochs[0], epochs[1], 20)
+		if incarnation := h.directory.State().Incarnation; incarnation != "" {
 			t.Errorf("incarnation=%q with epochs=%v, expected none", incarnation, epochs)
 		}
 		requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
-			return audit.VisitErrant(n.directory.Layout, audit.NewHistory(reinstalled.log, nil), visit)
+			return audit.VisitErrant(h.directory.Layout, audit.NewHistory(reinstalled.log, nil), visit)
 		})
 	}
 }
@@ -78,14 +78,14 @@ func TestReinstallSavesSealedEndOfKeptLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 			sealed := donor.Commit(1, 10)
-			n := newNodeWithoutStorage(t, donor, sealed)
-			log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+			h := newNodeWithoutStorage(t, donor, sealed)
+			log, err := wal.Open(wal.Options{FS: h.FS, Directory: h.directory.LogPath()})
 			requireNoError(t, err)
-			requireNoError(t, errors.Join(log.Append(donor.Commit(1, 10)), log.Sync(), log.Close(), n.directory.SaveState(state)))
+			requireNoError(t, errors.Join(log.Append(donor.Commit(1, 10)), log.Sync(), log.Close(), h.directory.SaveState(state)))
 			for range 2 { // No replica starts between the reinstallations.
 				donor.Commit(2, 10)
-				requireNoError(t, n.rebuilder.ReinstallStorage(t.Context()))
-				saved, err := n.directory.ReadState()
+				requireNoError(t, h.rebuilder.ReinstallStorage(t.Context()))
+				saved, err := h.directory.ReadState()
 				if end := saved.EndBeforeRefill; err != nil || end == nil || *end != sealed.Position().GTID {
 					t.Fatalf("end_before_refill=%v, expected %s: %v", end, sealed.Position().GTID, err)
 				}
@@ -97,9 +97,9 @@ func TestReinstallSavesSealedEndOfKeptLog(t *testing.T) {
 func TestReinstallOfEmptyLogSavesZeroEnd(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	donor.Commit(1, 10)
-	n := newNodeWithoutStorage(t, donor)
-	requireNoError(t, n.rebuilder.ReinstallStorage(t.Context()))
-	if saved, err := n.directory.ReadState(); err != nil || saved.EndBeforeRefill == nil || *saved.EndBeforeRefill != (gtid.GTID{}) {
+	h := newNodeWithoutStorage(t, donor)
+	requireNoError(t, h.rebuilder.ReinstallStorage(t.Context()))
+	if saved, err := h.directory.ReadState(); err != nil || saved.EndBeforeRefill == nil || *saved.EndBeforeRefill != (gtid.GTID{}) {
 		t.Fatalf("end_before_refill=%v, expected the zero GTID: %v", saved.EndBeforeRefill, err)
 	}
 }
@@ -108,18 +108,18 @@ func TestAuditListsLostFramesOfAbandonedReinstall(t *testing.T) {
 	old, survivor := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	common := old.Commit(1, 10)
 	survivor.Replicate(common)
-	n, lost := newNodeWithoutStorage(t, old, common), old.Commit(1, 5)
-	log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+	h, lost := newNodeWithoutStorage(t, old, common), old.Commit(1, 5)
+	log, err := wal.Open(wal.Options{FS: h.FS, Directory: h.directory.LogPath()})
 	requireNoError(t, err)
-	createQuarantinedStorage(t, n, 1)
-	requireNoError(t, errors.Join(log.Append(lost), log.Sync(), log.Close(), n.directory.Quarantine("fenced")))
+	createQuarantinedStorage(t, h, 1)
+	requireNoError(t, errors.Join(log.Append(lost), log.Sync(), log.Close(), h.directory.Quarantine("fenced")))
 	for _, current := range []*wal.Log{old.Log, survivor.Log} {
-		requireNoError(t, audit.VisitErrant(n.directory.Layout, audit.NewHistory(current, nil), func(next frame.Frame) error {
+		requireNoError(t, audit.VisitErrant(h.directory.Layout, audit.NewHistory(current, nil), func(next frame.Frame) error {
 			return fmt.Errorf("position=%s is listed before any recovery", next.Position())
 		}))
 	}
 	survivor.Commit(gtid.Epoch(1).NextGeneration(), 1)
 	requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
-		return audit.VisitErrant(n.directory.Layout, audit.NewHistory(survivor.Log, nil), visit)
+		return audit.VisitErrant(h.directory.Layout, audit.NewHistory(survivor.Log, nil), visit)
 	})
 }

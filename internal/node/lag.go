@@ -14,31 +14,31 @@ const (
 	notableLag = time.Second
 )
 
-func (i *instance) describeLag(status *nodeapi.NodeStatus) {
-	lag := i.getLag(status.Status)
+func (r *ReplicaRuntime) describeLag(status *nodeapi.NodeStatus) {
+	lag := r.getLag(status.Status)
 	status.LagMs = float64(lag) / float64(time.Millisecond)
 	if lag >= notableLag && status.Detail == "" {
-		status.Detail = i.transport.DescribeBottleneck(status.Parent)
+		status.Detail = r.transport.DescribeBottleneck(status.Parent)
 		status.IsLinkLimited = status.Detail != ""
 	}
 }
 
 // getLag returns how far the stored state trails the primary: the same bound, on
 // this node's monotonic clock, that decides whether a read is stale (T7).
-func (i *instance) getLag(status shard.Status) time.Duration {
+func (r *ReplicaRuntime) getLag(status shard.Status) time.Duration {
 	if status.Role == shard.RolePrimary {
 		return 0
 	}
-	currentAt, uptime := i.executor.Progress().CurrentAt, time.Since(i.startedAt)
+	currentAt, uptime := r.executor.Progress().CurrentAt, time.Since(r.host.startedAt)
 	if currentAt.IsZero() {
 		// The state is older than the process, so only its last frame's time tells its age.
-		if frameTime := i.applier.frameTime.Load(); frameTime != 0 {
+		if frameTime := r.applier.frameTime.Load(); frameTime != 0 {
 			return max(uptime, time.Since(time.Unix(0, frameTime))+status.PrimaryClockOffset)
 		}
 		return uptime
 	}
 	lag := time.Since(currentAt)
-	isIdle := i.engine.AppliedSequence() >= status.Commit && uptime-time.Duration(i.applier.appliedAt.Load()) >= idleAfter
+	isIdle := r.engine.AppliedSequence() >= status.Commit && uptime-time.Duration(r.applier.appliedAt.Load()) >= idleAfter
 	if isIdle && lag < idleAfter {
 		return 0 // Without writes, the bound only measures the interval between heartbeats.
 	}

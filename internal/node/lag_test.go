@@ -14,22 +14,22 @@ import (
 
 func TestLagIncludesAgeOfPartlyAppliedFirstBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i := openInstance(t, sizedFS{vfs.NewMem()}, "/", "voter", nil)
+		r := openRuntime(t, sizedFS{vfs.NewMem()}, "/", "voter", nil)
 		defer func() {
-			i.stop(nil)
-			requireNoError(t, i.close())
-			requireNoError(t, i.directory.Close())
+			r.stop(nil)
+			requireNoError(t, r.close())
+			requireNoError(t, r.host.directory.Close())
 		}()
 		var builder writeset.Builder
 		builder.PutRecord([]byte("payment"), []byte("record"))
 		builder.EndTransaction()
-		old := frame.Build(i.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: time.Now().Add(-time.Hour)}, builder.Bytes())
-		requireNoError(t, i.log.Append(old))
-		requireNoError(t, i.log.Sync())
-		if err := i.apply([]frame.Frame{old, old}, false); err == nil || i.engine.AppliedSequence() != 1 {
-			t.Fatalf("error=%v and applied_sequence=%d; expected the batch to stop after one frame", err, i.engine.AppliedSequence())
+		old := frame.Build(r.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: time.Now().Add(-time.Hour)}, builder.Bytes())
+		requireNoError(t, r.log.Append(old))
+		requireNoError(t, r.log.Sync())
+		if err := r.apply([]frame.Frame{old, old}, false); err == nil || r.engine.AppliedSequence() != 1 {
+			t.Fatalf("error=%v and applied_sequence=%d; expected the batch to stop after one frame", err, r.engine.AppliedSequence())
 		}
-		if lag := i.getLag(shard.Status{}); lag < time.Hour {
+		if lag := r.getLag(shard.Status{}); lag < time.Hour {
 			t.Errorf("lag=%v, expected the age of the applied frame", lag)
 		}
 	})

@@ -37,50 +37,50 @@ func (k *evidenceKeeper) setRecord(record shard.Record) {
 }
 
 // loadRecovery takes the statement that an earlier process has saved, and returns the file, which needs a writer.
-func (n *node) loadRecovery() *cacheFile[[]byte] {
-	n.evidence.file = newCacheFile[[]byte](n, recoveryFileName)
-	if signed := n.evidence.file.load(); signed != nil {
-		n.offerRecovery(*signed, recoveryFileName)
+func (h *Host) loadRecovery() *cacheFile[[]byte] {
+	h.evidence.file = newCacheFile[[]byte](h, recoveryFileName)
+	if signed := h.evidence.file.load(); signed != nil {
+		h.offerRecovery(*signed, recoveryFileName)
 	}
-	return n.evidence.file
+	return h.evidence.file
 }
 
 // offerRecovery verifies a statement from source, which may be empty, and keeps it if it is the latest. It returns the latest proof.
-func (n *node) offerRecovery(signed []byte, source string) lineage.Proof {
-	k := &n.evidence
+func (h *Host) offerRecovery(signed []byte, source string) lineage.Proof {
+	k := &h.evidence
 	if known := k.get().Proof; bytes.Equal(signed, known.GetSigned()) {
 		return known
 	}
 	// The controllers that replace those of a lost region may have IDs that an old voter's cluster file lacks.
-	proof, err := n.newVerifier(network.ControllerUnit).VerifyRecovery(signed)
+	proof, err := h.newVerifier(network.ControllerUnit).VerifyRecovery(signed)
 	if err != nil {
-		n.Logger.Debug("ignoring a report of a forced failover", "source", source, "error", err)
+		h.Logger.Debug("ignoring a report of a forced failover", "source", source, "error", err)
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.evidence.AddProof(proof) {
 		k.file.save(&signed)
-		n.notifyViewChange()
+		h.notifyViewChange()
 	}
 	return k.evidence.Proof
 }
 
 // QueryHistory asks for a route, which a member gives even to a node that the shard has removed.
 func (e effects) QueryHistory(poll lineage.PollID, memberID string) {
-	i := e.i
-	i.spawn(func(ctx context.Context) error {
+	r := e.runtime
+	r.spawn(func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, lineage.QueryTimeout)
 		defer cancel()
 		var report lineage.Report
-		route, err := i.newMemberClient().GetHistoryReport(ctx, i.getMembers()[memberID].AdminAddress)
-		if err == nil && route.ClusterID == i.Cluster.ID && route.Shard == i.spec.Shard {
-			report = lineage.Report{IsAnswer: true, Proof: i.offerRecovery(route.SignedRecovery, memberID), Claims: route.Claims, PrimaryEpoch: route.Epoch}
+		route, err := r.host.newMemberClient().GetHistoryReport(ctx, r.host.getMembers()[memberID].AdminAddress)
+		if err == nil && route.ClusterID == r.host.Cluster.ID && route.Shard == r.host.spec.Shard {
+			report = lineage.Report{IsAnswer: true, Proof: r.host.offerRecovery(route.SignedRecovery, memberID), Claims: route.Claims, PrimaryEpoch: route.Epoch}
 		}
-		i.step(func(replica *protocol.Replica) { replica.HandleHistoryReport(poll, memberID, report) })
+		r.step(func(replica *protocol.Replica) { replica.HandleHistoryReport(poll, memberID, report) })
 		return nil
 	})
 }
 
 func (e effects) Fence(storeID string, origin shard.Origin) {
-	e.i.stop(lifecycle.RestartWithStore(storeID, &origin, ""))
+	e.runtime.stop(lifecycle.RestartWithStore(storeID, &origin, ""))
 }

@@ -14,25 +14,25 @@ import (
 // memberTimeout bounds one request to another member's admin API.
 const memberTimeout = 2 * time.Second
 
-func (n *node) newMemberClient() *nodeapi.Client {
-	return nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL)
+func (h *Host) newMemberClient() *nodeapi.Client {
+	return nodeapi.NewClient(h.Network.HTTPClient(), h.Network.URL)
 }
 
 // getRole returns the node's current role. The cluster file has only its first one.
-func (n *node) getRole() shard.Role {
-	if member, found := n.getMembers()[n.NodeID]; found {
+func (h *Host) getRole() shard.Role {
+	if member, found := h.getMembers()[h.NodeID]; found {
 		return member.Role
 	}
-	return n.spec.Role
+	return h.spec.Role
 }
 
 // listOtherMembers returns the rest of the shard, the node's own region first.
-func (n *node) listOtherMembers() (members []topology.NodeSpec) {
+func (h *Host) listOtherMembers() (members []topology.NodeSpec) {
 	var distant []topology.NodeSpec
-	for id, member := range n.getMembers() {
-		if member.Region != n.spec.Region {
+	for id, member := range h.getMembers() {
+		if member.Region != h.spec.Region {
 			distant = append(distant, member)
-		} else if id != n.NodeID {
+		} else if id != h.NodeID {
 			members = append(members, member)
 		}
 	}
@@ -40,17 +40,17 @@ func (n *node) listOtherMembers() (members []topology.NodeSpec) {
 }
 
 // pollOtherVoters returns a status for each. That of a silent voter has only its ID.
-func (n *node) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
-	return queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) nodeapi.NodeStatus {
-		status, _ := n.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
+func (h *Host) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
+	return queryOtherVoters(ctx, h, func(ctx context.Context, voter topology.NodeSpec) nodeapi.NodeStatus {
+		status, _ := h.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
 		status.ID = voter.ID
 		return status
 	})
 }
 
 // queryOtherVoters returns the result of query for each, from concurrent calls.
-func queryOtherVoters[Result any](ctx context.Context, n *node, query func(context.Context, topology.NodeSpec) Result) []Result {
-	voters := slices.DeleteFunc(n.listOtherMembers(), func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
+func queryOtherVoters[Result any](ctx context.Context, h *Host, query func(context.Context, topology.NodeSpec) Result) []Result {
+	voters := slices.DeleteFunc(h.listOtherMembers(), func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
 	return queryMembers(ctx, voters, query)
 }
 

@@ -15,7 +15,7 @@ import (
 // metrics holds the node's Prometheus metrics. It is also the collector of
 // those that are read from the node's status at each scrape.
 type metrics struct {
-	node             *node
+	node             *Host
 	registry         *prometheus.Registry
 	events           *prometheus.CounterVec
 	failoverDuration *prometheus.HistogramVec
@@ -23,11 +23,11 @@ type metrics struct {
 	storeFailures    prometheus.Counter
 }
 
-func newMetrics(n *node) *metrics {
+func newMetrics(h *Host) *metrics {
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
 	m := &metrics{
-		node:     n,
+		node:     h,
 		registry: registry,
 		events: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cascade_node_events_total", Help: "Protocol events, by kind.",
@@ -51,8 +51,8 @@ func newMetrics(n *node) *metrics {
 func (m *metrics) newHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		gatherers := prometheus.Gatherers{m.registry}
-		if i := m.node.instance.Load(); i != nil {
-			gatherers = append(gatherers, i.registry)
+		if r := m.node.runtime.Load(); r != nil {
+			gatherers = append(gatherers, r.registry)
 		}
 		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 	})
@@ -102,13 +102,13 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		gauge("authority_expiry_timestamp_seconds", "End of the validity of the authority that issued it.", float64(expiry.Authority.Unix()))
 	}
 
-	i := m.node.instance.Load()
-	if i == nil || !i.diskUsers.TryRLock() {
+	r := m.node.runtime.Load()
+	if r == nil || !r.diskUsers.TryRLock() {
 		return
 	}
-	defer i.diskUsers.RUnlock()
-	usage := i.engine.Metrics()
-	gauge("log_bytes", "Size of the log on disk.", float64(i.log.Size()))
+	defer r.diskUsers.RUnlock()
+	usage := r.engine.Metrics()
+	gauge("log_bytes", "Size of the log on disk.", float64(r.log.Size()))
 	gauge("storage_disk_bytes", "Size of the stored state on disk.", float64(usage.DiskBytes))
 	gauge("storage_memory_bytes", "Size of the storage engine's tables and caches.", float64(usage.MemoryBytes))
 	gauge("storage_filter_bytes", "Size of the filters that new payments need.", float64(usage.FilterBytes))

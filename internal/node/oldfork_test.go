@@ -20,7 +20,7 @@ import (
 
 // oldFork is a node without storage, whose log continues with the replaced frames where that of donor has later epochs.
 type oldFork struct {
-	*node
+	*Host
 	donor            *snapshottest.Replica
 	common, replaced []frame.Frame
 }
@@ -39,7 +39,7 @@ func newOldFork(t *testing.T, replacedCount int, epochCount gtid.Epoch) *oldFork
 	for offset := range epochCount {
 		f.donor.Replicate(frame.Build(f.donor.Log.Last(), frame.Header{Kind: frame.KindConfiguration, Epoch: 3 + offset, Count: 1, Time: time.Now()}, []byte("{}")))
 	}
-	f.node = newNodeWithoutStorage(t, f.donor, f.common[0])
+	f.Host = newNodeWithoutStorage(t, f.donor, f.common[0])
 	log, err := wal.Open(wal.Options{FS: f.FS, Directory: f.directory.LogPath()})
 	requireNoError(t, err)
 	for _, next := range slices.Concat(f.common[1:], f.replaced) {
@@ -80,7 +80,7 @@ func TestReinstallKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
 					next.ServeHTTP(writer, request)
 				}
 			})
-			f.requireListed(t, reinstallAndOpen(t, f.node), f.replaced, nil)
+			f.requireListed(t, reinstallAndOpen(t, f.Host), f.replaced, nil)
 		}
 	}
 }

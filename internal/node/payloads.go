@@ -8,8 +8,8 @@ import (
 )
 
 // ReadPayloads implements executor.Replicator.
-func (i *instance) ReadPayloads(after, last gtid.Sequence, maxSize int) (payloads [][]byte, err error) {
-	cursor, err := i.log.NewCursor(after)
+func (r *ReplicaRuntime) ReadPayloads(after, last gtid.Sequence, maxSize int) (payloads [][]byte, err error) {
+	cursor, err := r.log.NewCursor(after)
 	if err != nil {
 		return nil, err
 	}

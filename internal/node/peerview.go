@@ -15,8 +15,8 @@ import (
 
 // This file lets a voter that has missed a change of members learn it from the other members, without the store (G6).
 
-func (n *node) serveView(request *http.Request) (topology.ShardView, error) {
-	view := n.view.Load()
+func (h *Host) serveView(request *http.Request) (topology.ShardView, error) {
+	view := h.view.Load()
 	if view == nil {
 		return topology.ShardView{}, errOpening
 	}
@@ -27,16 +27,16 @@ func (n *node) serveView(request *http.Request) (topology.ShardView, error) {
 }
 
 // watchPeerViews asks every other voter, and a sample of the other members, for a later view while this node's may be outdated, until ctx ends.
-func (n *node) watchPeerViews(ctx context.Context) {
+func (h *Host) watchPeerViews(ctx context.Context) {
 	for sampleIndex := 0; wakeup.Sleep(ctx, lineage.PollInterval); {
-		if !n.mayLackMembers() {
+		if !h.mayLackMembers() {
 			continue
 		}
-		view := n.view.Load()
-		queryMembers(ctx, lineage.ChooseViewSources(view, n.NodeID, &sampleIndex), func(ctx context.Context, member topology.NodeSpec) bool {
-			later, err := n.newMemberClient().GetLaterView(ctx, member.AdminAddress, view.Plan.LayoutRevision)
-			return err == nil && n.offerView(func(filter *lineage.ViewFilter) bool {
-				return filter.OfferPeerView(n.NodeID, member.ID, later, n.newVerifier(""))
+		view := h.view.Load()
+		queryMembers(ctx, lineage.ChooseViewSources(view, h.NodeID, &sampleIndex), func(ctx context.Context, member topology.NodeSpec) bool {
+			later, err := h.newMemberClient().GetLaterView(ctx, member.AdminAddress, view.Plan.LayoutRevision)
+			return err == nil && h.offerView(func(filter *lineage.ViewFilter) bool {
+				return filter.OfferPeerView(h.NodeID, member.ID, later, h.newVerifier(""))
 			})
 		})
 	}
@@ -44,15 +44,15 @@ func (n *node) watchPeerViews(ctx context.Context) {
 
 // mayLackMembers reports whether this node is a voter that does not follow the store, that has no primary, or
 // whose log names a member that its view does not. The log shows no change of an address or a role.
-func (n *node) mayLackMembers() bool {
-	i, members := n.instance.Load(), n.getMembers()
-	if i == nil || members == nil || !i.getProgress().IsVoter {
+func (h *Host) mayLackMembers() bool {
+	r, members := h.runtime.Load(), h.getMembers()
+	if r == nil || members == nil || !r.getProgress().IsVoter {
 		return false
 	}
-	if evidence := n.evidence.get(); !evidence.HasReadStore(new(n.directory.State())) || n.store.GetWatchError() != nil {
+	if evidence := h.evidence.get(); !evidence.HasReadStore(new(h.directory.State())) || h.store.GetWatchError() != nil {
 		return true
 	}
 	var memberIDs []string
-	i.step(func(replica *protocol.Replica) { memberIDs = replica.ListMemberIDs() })
-	return i.getProgress().PrimaryLost || slices.ContainsFunc(memberIDs, func(id string) bool { return members[id].ID == "" })
+	r.step(func(replica *protocol.Replica) { memberIDs = replica.ListMemberIDs() })
+	return r.getProgress().PrimaryLost || slices.ContainsFunc(memberIDs, func(id string) bool { return members[id].ID == "" })
 }

@@ -18,7 +18,7 @@ func TestVoterWithPrimaryAsksForChangedAddresses(t *testing.T) {
 		expectRequestsUntilStoreIsRead(t, returning)
 		requireNoError(t, primary.shutDown())
 		requireNoError(t, others[1].shutDown())
-		s.waitUntil("the voter asks without a primary", returning.mayLackMembers)
+		s.waitUntil("the voter asks without a primary", returning.host.mayLackMembers)
 	})
 }
 
@@ -37,7 +37,7 @@ func TestPrimaryAsksAgainOnceItsWatchFails(t *testing.T) {
 	requireNoError(t, failedStore.Close())
 	runShardTest(t, func(s *testShard, primary *testVoter, _ []*testVoter) {
 		expectRequestsUntilStoreIsRead(t, primary)
-		if primary.store = failedStore; !primary.mayLackMembers() {
+		if primary.host.store = failedStore; !primary.host.mayLackMembers() {
 			s.t.Errorf("the primary has is_asking=false with watch_error=%v, expected true", failedStore.GetWatchError())
 		}
 	})
@@ -45,12 +45,12 @@ func TestPrimaryAsksAgainOnceItsWatchFails(t *testing.T) {
 
 func expectRequestsUntilStoreIsRead(t *testing.T, v *testVoter) {
 	t.Helper()
-	v.store = new(metadata.Store)
-	if !v.mayLackMembers() {
-		t.Errorf("node=%s has is_asking=false before it has read the store, expected true", v.NodeID)
+	v.host.store = new(metadata.Store)
+	if !v.host.mayLackMembers() {
+		t.Errorf("node=%s has is_asking=false before it has read the store, expected true", v.host.NodeID)
 	}
-	v.evidence.setRecord(v.view.Load().Record)
-	if v.mayLackMembers() {
-		t.Errorf("node=%s has is_asking=true while it follows the store, expected false", v.NodeID)
+	v.host.evidence.setRecord(v.host.view.Load().Record)
+	if v.host.mayLackMembers() {
+		t.Errorf("node=%s has is_asking=true while it follows the store, expected false", v.host.NodeID)
 	}
 }

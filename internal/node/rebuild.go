@@ -17,31 +17,31 @@ import (
 
 // This file wires package rebuild to the node's members, disk and status.
 
-func (n *node) newRebuilder() *rebuild.Rebuilder {
+func (h *Host) newRebuilder() *rebuild.Rebuilder {
 	return rebuild.New(rebuild.Options{
-		Directory: n.directory, ListDonors: n.listDonors, NewFetchOptions: n.newFetchOptions, Logger: n.Logger,
+		Directory: h.directory, ListDonors: h.listDonors, NewFetchOptions: h.newFetchOptions, Logger: h.Logger,
 		MeasureRoom: func() (rebuild.Room, error) {
-			space, err := n.spaceMeter.measure()
+			space, err := h.spaceMeter.measure()
 			return rebuild.Room{AvailableSize: int64(space.AvailBytes), ReserveSize: int64(getReserveSize(space.GetSize())), StartSize: getBallastSize(space)}, err
 		},
 		ReportRoomError: func(err error) {
-			n.diskReport.update(func(status *nodeapi.DiskStatus) { status.RebuildError = formatError(err) })
+			h.diskReport.update(func(status *nodeapi.DiskStatus) { status.RebuildError = formatError(err) })
 		},
 	})
 }
 
-func (i *instance) newRepairs() *rebuild.Replica {
-	return i.node.rebuilder.NewReplica(rebuild.ReplicaOptions{
-		Engine: i.engine, Log: i.log, GetProgress: i.getProgress, IsDiskFull: i.isDiskFull.Load,
-		FindNeedyVoter: i.findNeedyVoter, FetchRecord: i.fetchRecord, TransferLeadership: i.transferLeadership, Stop: i.stop,
+func (r *ReplicaRuntime) newRepairs() *rebuild.Replica {
+	return r.host.rebuilder.NewReplica(rebuild.ReplicaOptions{
+		Engine: r.engine, Log: r.log, GetProgress: r.getProgress, IsDiskFull: r.isDiskFull.Load,
+		FindNeedyVoter: r.findNeedyVoter, FetchRecord: r.host.fetchRecord, TransferLeadership: r.transferLeadership, Stop: r.stop,
 		ReportDamage: func(err error) {
-			i.diskReport.update(func(status *nodeapi.DiskStatus) { status.Damage = formatError(err) })
+			r.host.diskReport.update(func(status *nodeapi.DiskStatus) { status.Damage = formatError(err) })
 		},
 	})
 }
 
-func (i *instance) rebuild(ctx context.Context, donors []string) error {
-	i.repairs.Rebuild(ctx, donors)
+func (r *ReplicaRuntime) rebuild(ctx context.Context, donors []string) error {
+	r.repairs.Rebuild(ctx, donors)
 	return nil
 }
 
@@ -52,34 +52,34 @@ func formatError(err error) string {
 	return err.Error()
 }
 
-func (n *node) newFetchOptions(listDonors func() []string) (snapshot.FetchOptions, error) {
-	space, err := n.spaceMeter.measure()
+func (h *Host) newFetchOptions(listDonors func() []string) (snapshot.FetchOptions, error) {
+	space, err := h.spaceMeter.measure()
 	return snapshot.FetchOptions{
-		HTTPClient: n.newDonorClient(), ClusterID: n.Cluster.ID, Shard: n.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
+		HTTPClient: h.newDonorClient(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
 		DonorURLs: func() (urls []string) {
 			for _, id := range listDonors() {
-				if spec, found := n.getMembers()[id]; found {
-					urls = append(urls, n.Network.URL(spec.AdminAddress))
+				if spec, found := h.getMembers()[id]; found {
+					urls = append(urls, h.Network.URL(spec.AdminAddress))
 				}
 			}
 			return urls
 		},
 		IsDistant: func(url string) bool {
-			return n.getRole() == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member topology.NodeSpec) bool {
-				return n.Network.URL(member.AdminAddress) == url && member.Region != n.spec.Region
+			return h.getRole() == shard.RoleReader && slices.ContainsFunc(h.listOtherMembers(), func(member topology.NodeSpec) bool {
+				return h.Network.URL(member.AdminAddress) == url && member.Region != h.spec.Region
 			})
 		},
 		OpenStorage: func(directory string) (*storage.Engine, error) {
-			return storage.Open(n.newStorageOptions(directory, space, n.getMemoryBudget(readMemoryLimits())))
+			return storage.Open(h.newStorageOptions(directory, space, h.getMemoryBudget(readMemoryLimits())))
 		},
 	}, err
 }
 
 // listDonors returns the other members. The primary, which has the most to do, comes last.
-func (n *node) listDonors() (ids []string) {
+func (h *Host) listDonors() (ids []string) {
 	var primary []string
-	for _, member := range n.listOtherMembers() {
-		if member.ID == n.view.Load().Record.Primary {
+	for _, member := range h.listOtherMembers() {
+		if member.ID == h.view.Load().Record.Primary {
 			primary = []string{member.ID}
 		} else {
 			ids = append(ids, member.ID)
@@ -89,13 +89,13 @@ func (n *node) listDonors() (ids []string) {
 }
 
 // findNeedyVoter lets one voter at a time stop voting for the duration of a snapshot.
-func (i *instance) findNeedyVoter(ctx context.Context) string {
-	if i.getRole() != shard.RoleVoter && !i.getProgress().IsVoter {
+func (r *ReplicaRuntime) findNeedyVoter(ctx context.Context) string {
+	if r.host.getRole() != shard.RoleVoter && !r.getProgress().IsVoter {
 		return ""
 	}
-	for _, voter := range i.pollOtherVoters(ctx) {
+	for _, voter := range r.host.pollOtherVoters(ctx) {
 		isCurrent := voter.State == shard.StateStreaming || voter.State == shard.StateLeading
-		if !isCurrent || voter.Disk.Damage != "" && voter.ID < i.NodeID {
+		if !isCurrent || voter.Disk.Damage != "" && voter.ID < r.host.NodeID {
 			return voter.ID
 		}
 	}
@@ -103,32 +103,32 @@ func (i *instance) findNeedyVoter(ctx context.Context) string {
 }
 
 // serveDonor refuses while the node's own data may be errant (T4), unless the receiver can check it or an earlier process has.
-func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
-	i := n.instance.Load()
-	if i == nil || i.ctx.Err() != nil || !i.getProgress().CanDonate && !i.describeDonor().MayServe(rebuild.ParseKeptLog(request)) {
+func (h *Host) serveDonor(writer http.ResponseWriter, request *http.Request) {
+	r := h.runtime.Load()
+	if r == nil || r.ctx.Err() != nil || !r.getProgress().CanDonate && !r.describeDonor().MayServe(rebuild.ParseKeptLog(request)) {
 		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)
 		return
 	}
-	i.donor.ServeHTTP(writer, request)
+	r.donor.ServeHTTP(writer, request)
 }
 
-func (i *instance) describeDonor() rebuild.Donor {
-	return rebuild.Donor{State: i.directory.State(), Log: i.log, Applied: i.engine.Applied().History.Last()}
+func (r *ReplicaRuntime) describeDonor() rebuild.Donor {
+	return rebuild.Donor{State: r.host.directory.State(), Log: r.log, Applied: r.engine.Applied().History.Last()}
 }
 
-func (i *instance) getCommitForReceiver(request *http.Request) gtid.Sequence {
-	return i.describeDonor().GetCommitFor(rebuild.ParseKeptLog(request))
+func (r *ReplicaRuntime) getCommitForReceiver(request *http.Request) gtid.Sequence {
+	return r.describeDonor().GetCommitFor(rebuild.ParseKeptLog(request))
 }
 
 // fetchRecord implements storage.RecordSource. It takes the first copy to arrive.
-func (n *node) fetchRecord(ctx context.Context, hash uint64, sequence gtid.Sequence) []byte {
+func (h *Host) fetchRecord(ctx context.Context, hash uint64, sequence gtid.Sequence) []byte {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	members := n.listOtherMembers()
+	members := h.listOtherMembers()
 	records := make(chan []byte, len(members))
 	for _, member := range members {
 		go func() {
-			record, _ := n.newMemberClient().FindRecord(ctx, member.AdminAddress, nodeapi.RecordRequest{Hash: hash, Sequence: sequence})
+			record, _ := h.newMemberClient().FindRecord(ctx, member.AdminAddress, nodeapi.RecordRequest{Hash: hash, Sequence: sequence})
 			records <- record
 		}()
 	}
@@ -141,11 +141,11 @@ func (n *node) fetchRecord(ctx context.Context, hash uint64, sequence gtid.Seque
 }
 
 // serveRecord answers another replica's fetchRecord, unless this one may be errant (T4).
-func (n *node) serveRecord(request *http.Request) ([]byte, error) {
+func (h *Host) serveRecord(request *http.Request) ([]byte, error) {
 	body, err := jsonhttp.Decode[nodeapi.RecordRequest](request)
-	i := n.instance.Load()
-	if err != nil || i == nil || !i.getProgress().CanDonate {
+	r := h.runtime.Load()
+	if err != nil || r == nil || !r.getProgress().CanDonate {
 		return nil, err
 	}
-	return i.engine.FindRecord(body.Hash, body.Sequence)
+	return r.engine.FindRecord(body.Hash, body.Sequence)
 }

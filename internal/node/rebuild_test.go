@@ -28,16 +28,16 @@ func TestReaderFetchesNoSnapshotThatItsLogCovers(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
-	i := openInstance(t, sizedFS{vfs.NewMem()}, "/", "reader", nil)
-	requireNoError(t, i.log.Append(first))
-	i.Cluster.ID = snapshottest.ClusterID
-	i.view.Store(&topology.ShardView{Nodes: map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}})
+	r := openRuntime(t, sizedFS{vfs.NewMem()}, "/", "reader", nil)
+	requireNoError(t, r.log.Append(first))
+	r.host.Cluster.ID = snapshottest.ClusterID
+	r.host.view.Store(&topology.ShardView{Nodes: map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	i.repairs.Rebuild(ctx, []string{"donor"})
-	_ = i.close() // It returns the restart that installs the snapshot.
+	r.repairs.Rebuild(ctx, []string{"donor"})
+	_ = r.close() // It returns the restart that installs the snapshot.
 
-	checkpoint, err := storage.ReadCheckpoint(i.FS, datadir.Layout{FS: i.FS, Path: i.directory.StagingPath()}.StoragePath())
+	checkpoint, err := storage.ReadCheckpoint(r.host.FS, datadir.Layout{FS: r.host.FS, Path: r.host.directory.StagingPath()}.StoragePath())
 	if err != nil || checkpoint.Position() != second.Position() {
 		t.Fatalf("the staged storage has position=%s and error=%v, expected %s", checkpoint.Position(), err, second.Position())
 	}

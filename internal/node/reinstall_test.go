@@ -28,36 +28,36 @@ import (
 )
 
 // newNodeWithoutStorage returns a node without storage whose log ends at last and has no earlier frame.
-func newNodeWithoutStorage(t *testing.T, donor *snapshottest.Replica, frames ...frame.Frame) *node {
-	i := openInstance(t, sizedFS{vfs.NewMem()}, "/", "node", nil)
-	checkpoint := i.log.Checkpoint()
+func newNodeWithoutStorage(t *testing.T, donor *snapshottest.Replica, frames ...frame.Frame) *Host {
+	r := openRuntime(t, sizedFS{vfs.NewMem()}, "/", "node", nil)
+	checkpoint := r.log.Checkpoint()
 	for _, next := range frames {
 		checkpoint = next.Extend(checkpoint)
 	}
-	requireNoError(t, i.log.Reset(checkpoint))
-	i.stop(nil)
-	requireNoError(t, i.close())
-	requireNoError(t, i.directory.RemoveStorage())
-	i.Cluster.ID = snapshottest.ClusterID
-	i.view.Store(&topology.ShardView{})
-	i.view.Load().Nodes = map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}
-	return i.node
+	requireNoError(t, r.log.Reset(checkpoint))
+	r.stop(nil)
+	requireNoError(t, r.close())
+	requireNoError(t, r.host.directory.RemoveStorage())
+	r.host.Cluster.ID = snapshottest.ClusterID
+	r.host.view.Store(&topology.ShardView{})
+	r.host.view.Load().Nodes = map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}
+	return r.host
 }
 
 // newKeptLogClient returns the client with which n would ask for a snapshot.
-func newKeptLogClient(n *node) *http.Client {
-	return rebuild.ReadKeptLog(n.directory).WrapClient(n.newDonorClient())
+func newKeptLogClient(h *Host) *http.Client {
+	return rebuild.ReadKeptLog(h.directory).WrapClient(h.newDonorClient())
 }
 
 func TestReinstallFinishesAnInterruptedRemoval(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 2000))
-	requireNoError(t, fsutil.CreateDirectory(n.FS, n.directory.StoragePath()))
-	requireNoError(t, fsutil.WriteFile(n.FS, n.directory.StoragePath()+"/00000001.records", make([]byte, testDiskSize-1<<20)))
+	h := newNodeWithoutStorage(t, donor, donor.Commit(1, 2000))
+	requireNoError(t, fsutil.CreateDirectory(h.FS, h.directory.StoragePath()))
+	requireNoError(t, fsutil.WriteFile(h.FS, h.directory.StoragePath()+"/00000001.records", make([]byte, testDiskSize-1<<20)))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if err := n.rebuilder.ReinstallStorage(ctx); err != nil || n.directory.IsStorageRemoved() {
-		t.Fatalf("ReinstallStorage() = %v with is_storage_removed=%t, expected new storage", err, n.directory.IsStorageRemoved())
+	if err := h.rebuilder.ReinstallStorage(ctx); err != nil || h.directory.IsStorageRemoved() {
+		t.Fatalf("ReinstallStorage() = %v with is_storage_removed=%t, expected new storage", err, h.directory.IsStorageRemoved())
 	}
 }
 
@@ -65,7 +65,7 @@ func TestReinstallRefusesSnapshotFromBeforeItsLog(t *testing.T) {
 	donor, primary := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	first, second := primary.Commit(1, 10), primary.Commit(1, 10)
 	donor.Replicate(first)
-	n := newNodeWithoutStorage(t, donor, first, second)
+	h := newNodeWithoutStorage(t, donor, first, second)
 	var sessionCount atomic.Int32
 	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if strings.HasSuffix(request.URL.Path, "/sessions") && sessionCount.Add(1) == 2 {
@@ -73,26 +73,26 @@ func TestReinstallRefusesSnapshotFromBeforeItsLog(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
-	requireNoError(t, n.rebuilder.ReinstallStorage(t.Context()))
-	reinstalled, err := n.openDisk()
+	requireNoError(t, h.rebuilder.ReinstallStorage(t.Context()))
+	reinstalled, err := h.openDisk()
 	requireNoError(t, err)
 	requireNoError(t, reinstalled.close())
 }
 
 func TestAbandonedSnapshotIsRemovedOnceTheNodeIsCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i := startDiskTasks(t, vfs.NewMem(), "node", (*instance).runMaintenance)
-		requireNoError(t, fsutil.CreateDirectory(i.FS, i.directory.StagingPath()+"/storage"))
+		r := startDiskTasks(t, vfs.NewMem(), "node", (*ReplicaRuntime).runMaintenance)
+		requireNoError(t, fsutil.CreateDirectory(r.host.FS, r.host.directory.StagingPath()+"/storage"))
 		for _, isCurrent := range []bool{false, true} {
 			for range 30 {
 				progress := shard.Progress{Readable: true}
 				if isCurrent {
 					progress.CurrentAt = time.Now()
 				}
-				appendFrame(t, i, 10, progress)
+				appendFrame(t, r, 10, progress)
 				time.Sleep(time.Second)
 			}
-			if exists, err := fsutil.Exists(i.FS, i.directory.StagingPath()); err != nil || exists == isCurrent {
+			if exists, err := fsutil.Exists(r.host.FS, r.host.directory.StagingPath()); err != nil || exists == isCurrent {
 				t.Errorf("staging exists=%t with is_current=%t: %v", exists, isCurrent, err)
 			}
 		}
@@ -102,61 +102,61 @@ func TestAbandonedSnapshotIsRemovedOnceTheNodeIsCurrent(t *testing.T) {
 func TestPromotedVoterKeepsItsStorageWhileAnotherIsDown(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	donor.Commit(1, 10)
-	i := startDiskTasks(t, vfs.NewMem(), "node")
-	i.Cluster.ID, i.spec.Role = snapshottest.ClusterID, shard.RoleReader
-	i.view.Store(&topology.ShardView{})
+	r := startDiskTasks(t, vfs.NewMem(), "node")
+	r.host.Cluster.ID, r.host.spec.Role = snapshottest.ClusterID, shard.RoleReader
+	r.host.view.Store(&topology.ShardView{})
 	// The donor answers no request for its status.
-	i.view.Load().Nodes = map[string]topology.NodeSpec{
+	r.host.view.Load().Nodes = map[string]topology.NodeSpec{
 		"node":  {ID: "node", Role: shard.RoleVoter},
 		"donor": {ID: "donor", Role: shard.RoleVoter, AdminAddress: strings.TrimPrefix(donor.URL, "http://")},
 	}
-	i.diskReport.update(func(status *nodeapi.DiskStatus) { status.TotalBytes = testDiskSize })
-	requireNoError(t, fsutil.WriteFile(i.FS, "/filler", make([]byte, testDiskSize-1<<20)))
+	r.host.diskReport.update(func(status *nodeapi.DiskStatus) { status.TotalBytes = testDiskSize })
+	requireNoError(t, fsutil.WriteFile(r.host.FS, "/filler", make([]byte, testDiskSize-1<<20)))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	go func() {
-		for i.diskReport.get().RebuildError == "" && ctx.Err() == nil {
+		for r.host.diskReport.get().RebuildError == "" && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		cancel()
 	}()
-	if err := i.repairs.StageStorage(ctx); !errors.Is(err, rebuild.ErrNoRoom) || !strings.Contains(err.Error(), "voter=donor") {
+	if err := r.repairs.StageStorage(ctx); !errors.Is(err, rebuild.ErrNoRoom) || !strings.Contains(err.Error(), "voter=donor") {
 		t.Errorf("StageStorage() = %v, expected it to wait for the other voter", err)
 	}
 }
 
 func TestFenceEndsAReinstallWithoutDonor(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
+	h := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	donor.Intercept(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		ended, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, _ = n.AdoptStore(ended, nodeapi.AdoptStoreRequest{StoreID: "recovered"}) // The test starts no instance that could adopt it.
+		_, _ = h.AdoptStore(ended, nodeapi.AdoptStoreRequest{StoreID: "recovered"}) // The test starts no runtime that could adopt it.
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	})
-	n.instance.Store(nil)
-	n.store = new(metadata.Store)
+	h.runtime.Store(nil)
+	h.store = new(metadata.Store)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	restart := lifecycle.FindRestart(n.rebuilder.ReinstallStorage(ctx))
+	restart := lifecycle.FindRestart(h.rebuilder.ReinstallStorage(ctx))
 	if restart == nil {
 		t.Fatal("ReinstallStorage() returned no restart after a fence")
 	}
-	if err := restart.Change(n.directory); err != nil || n.directory.IsStorageRemoved() {
-		t.Errorf("is_storage_removed=%t with error %v, expected an empty node", n.directory.IsStorageRemoved(), err)
+	if err := restart.Change(h.directory); err != nil || h.directory.IsStorageRemoved() {
+		t.Errorf("is_storage_removed=%t with error %v, expected an empty node", h.directory.IsStorageRemoved(), err)
 	}
 }
 
 // reinstallAndOpen returns the log and the storage after a reinstallation of n, which had an incarnation before.
-func reinstallAndOpen(t *testing.T, n *node) disk {
+func reinstallAndOpen(t *testing.T, h *Host) disk {
 	t.Helper()
-	state := n.directory.State()
+	state := h.directory.State()
 	state.Incarnation = "original"
-	requireNoError(t, n.directory.SaveState(state))
+	requireNoError(t, h.directory.SaveState(state))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(t, errors.Join(n.rebuilder.ReinstallStorage(ctx), ctx.Err()))
-	reinstalled, err := n.openDisk()
+	requireNoError(t, errors.Join(h.rebuilder.ReinstallStorage(ctx), ctx.Err()))
+	reinstalled, err := h.openDisk()
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, reinstalled.close()) })
 	return reinstalled
@@ -170,14 +170,14 @@ func TestReinstallSkipsDonorFromLostBranch(t *testing.T) {
 			lost.Replicate(common)
 			lost.Commit(1, lostCount)
 			last := primary.Commit(gtid.Epoch(1).NextGeneration(), 20)
-			n := newNodeWithoutStorage(t, lost, common)
-			log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+			h := newNodeWithoutStorage(t, lost, common)
+			log, err := wal.Open(wal.Options{FS: h.FS, Directory: h.directory.LogPath()})
 			requireNoError(t, err)
 			requireNoError(t, errors.Join(log.Append(last), log.Sync(), log.Close()))
-			view := n.view.Load()
+			view := h.view.Load()
 			view.Record.Primary = "primary" // The primary is the last donor.
 			view.Nodes["primary"] = topology.NodeSpec{ID: "primary", AdminAddress: strings.TrimPrefix(primary.URL, "http://")}
-			if applied := reinstallAndOpen(t, n).engine.Applied().Position(); applied != last.Position() {
+			if applied := reinstallAndOpen(t, h).engine.Applied().Position(); applied != last.Position() {
 				t.Errorf("applied=%s, expected %s", applied, last.Position())
 			}
 		})
@@ -197,42 +197,42 @@ func commitAfterExport(donor *snapshottest.Replica) {
 
 func TestReinstallInstallsSpooledLogAndKeepsIncarnation(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
+	h := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	commitAfterExport(donor)
-	last := reinstallAndOpen(t, n).log.Last()
-	if incarnation := n.directory.State().Incarnation; last.Sequence != 20 || last != donor.Log.Last() || incarnation == "" {
+	last := reinstallAndOpen(t, h).log.Last()
+	if incarnation := h.directory.State().Incarnation; last.Sequence != 20 || last != donor.Log.Last() || incarnation == "" {
 		t.Errorf("last=%s incarnation=%q, expected last=%s and the original incarnation", last, incarnation, donor.Log.Last())
 	}
 }
 
 func TestReinstallDoesNotHideLostLog(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
+	h := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	commitAfterExport(donor)
-	requireNoError(t, errors.Join(n.FS.RemoveAll(n.directory.LogPath()), fsutil.CreateDirectory(n.FS, n.directory.LogPath())))
-	reinstallAndOpen(t, n)
-	if incarnation := n.directory.State().Incarnation; incarnation != "" {
+	requireNoError(t, errors.Join(h.FS.RemoveAll(h.directory.LogPath()), fsutil.CreateDirectory(h.FS, h.directory.LogPath())))
+	reinstallAndOpen(t, h)
+	if incarnation := h.directory.State().Incarnation; incarnation != "" {
 		t.Errorf("incarnation=%q, expected none after the loss of the log", incarnation)
 	}
 }
 
 // createQuarantinedStorage returns the path of a new file of size bytes in quarantined storage.
-func createQuarantinedStorage(t *testing.T, n *node, size uint64) string {
-	directory := n.FS.PathJoin(n.directory.Path, "quarantine", "1-corrupt", "storage")
-	path := n.FS.PathJoin(directory, "00000001.records")
-	requireNoError(t, errors.Join(fsutil.CreateDirectory(n.FS, directory), fsutil.WriteFile(n.FS, path, make([]byte, size))))
+func createQuarantinedStorage(t *testing.T, h *Host, size uint64) string {
+	directory := h.FS.PathJoin(h.directory.Path, "quarantine", "1-corrupt", "storage")
+	path := h.FS.PathJoin(directory, "00000001.records")
+	requireNoError(t, errors.Join(fsutil.CreateDirectory(h.FS, directory), fsutil.WriteFile(h.FS, path, make([]byte, size))))
 	return path
 }
 
 func TestReinstallKeepsQuarantinedStorageOnlyBesideReserve(t *testing.T) {
 	for availableSize, isExpected := range map[uint64]bool{getReserveSize(testDiskSize) / 2: false, testDiskSize / 2: true} {
 		donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-		n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
-		usage, err := n.FS.GetDiskUsage("/")
+		h := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
+		usage, err := h.FS.GetDiskUsage("/")
 		requireNoError(t, err)
-		path := createQuarantinedStorage(t, n, usage.AvailBytes-availableSize)
-		reinstallAndOpen(t, n)
-		if exists, err := fsutil.Exists(n.FS, path); err != nil || exists != isExpected {
+		path := createQuarantinedStorage(t, h, usage.AvailBytes-availableSize)
+		reinstallAndOpen(t, h)
+		if exists, err := fsutil.Exists(h.FS, path); err != nil || exists != isExpected {
 			t.Errorf("quarantined storage exists=%t with available_size=%d: %v", exists, availableSize, err)
 		}
 	}
@@ -240,21 +240,21 @@ func TestReinstallKeepsQuarantinedStorageOnlyBesideReserve(t *testing.T) {
 
 func TestOnlyCurrentNodeOnFullDiskRemovesQuarantinedStorage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i := startDiskTasks(t, vfs.NewMem(), "node")
-		i.spawn(i.repairs.RunStagingCleanup)
-		path := createQuarantinedStorage(t, i.node, 1)
+		r := startDiskTasks(t, vfs.NewMem(), "node")
+		r.spawn(r.repairs.RunStagingCleanup)
+		path := createQuarantinedStorage(t, r.host, 1)
 		for _, step := range []struct{ isCurrent, isFull bool }{{false, true}, {true, false}, {true, true}} {
 			synctest.Wait()
-			i.isDiskFull.Store(step.isFull)
+			r.isDiskFull.Store(step.isFull)
 			for range 10 {
 				progress := shard.Progress{Readable: true}
 				if step.isCurrent {
 					progress.CurrentAt = time.Now()
 				}
-				appendFrame(t, i, 10, progress)
+				appendFrame(t, r, 10, progress)
 				time.Sleep(time.Second)
 			}
-			if exists, err := fsutil.Exists(i.FS, path); err != nil || exists == (step.isCurrent && step.isFull) {
+			if exists, err := fsutil.Exists(r.host.FS, path); err != nil || exists == (step.isCurrent && step.isFull) {
 				t.Errorf("quarantined storage exists=%t after step=%+v: %v", exists, step, err)
 			}
 		}
@@ -262,15 +262,15 @@ func TestOnlyCurrentNodeOnFullDiskRemovesQuarantinedStorage(t *testing.T) {
 }
 
 // fillDisk leaves availableSize bytes of n's disk free.
-func fillDisk(t *testing.T, n *node, availableSize uint64) {
-	usage, err := n.FS.GetDiskUsage("/")
-	requireNoError(t, errors.Join(err, fsutil.WriteFile(n.FS, "/filler", make([]byte, usage.AvailBytes-availableSize))))
+func fillDisk(t *testing.T, h *Host, availableSize uint64) {
+	usage, err := h.FS.GetDiskUsage("/")
+	requireNoError(t, errors.Join(err, fsutil.WriteFile(h.FS, "/filler", make([]byte, usage.AvailBytes-availableSize))))
 }
 
 func TestReinstallLeavesRoomToApplySpooledLog(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
-	fillDisk(t, n, 9<<20)
+	h := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
+	fillDisk(t, h, 9<<20)
 	// These frames take 8 MiB of the log, and nothing of the storage.
 	commitOnce := sync.OnceFunc(func() {
 		for range 32 {
@@ -284,8 +284,8 @@ func TestReinstallLeavesRoomToApplySpooledLog(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
-	last := reinstallAndOpen(t, n).log.Last()
-	if usage, err := n.FS.GetDiskUsage("/"); err != nil || usage.AvailBytes < getReserveSize(testDiskSize) || last != donor.Log.Last() {
+	last := reinstallAndOpen(t, h).log.Last()
+	if usage, err := h.FS.GetDiskUsage("/"); err != nil || usage.AvailBytes < getReserveSize(testDiskSize) || last != donor.Log.Last() {
 		t.Errorf("available_size=%d last=%s, expected the reserve and last=%s: %v", usage.AvailBytes, last, donor.Log.Last(), err)
 	}
 }

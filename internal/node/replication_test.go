@@ -63,7 +63,7 @@ func TestVoterThatStopsReadingDelaysNobodyAndCatchesUp(t *testing.T) {
 		const frameCount, frameSize = 200, 40 << 10 // More than the log keeps in memory.
 		others[0].isDeaf.Store(true)
 		last := s.writeSteadily(primary, frameCount, frameSize)
-		if sentSize := primary.counters.BytesSent.Load(); sentSize > frameCount*frameSize+1<<20 {
+		if sentSize := primary.host.counters.BytesSent.Load(); sentSize > frameCount*frameSize+1<<20 {
 			s.t.Errorf("sent_size=%d, expected little more than the other voter's %d", sentSize, frameCount*frameSize)
 		}
 		others[0].isDeaf.Store(false)
@@ -127,7 +127,7 @@ func TestFailedSyncStopsTheVoterBeforeItAcknowledges(t *testing.T) {
 		time.Sleep(time.Second)
 		for _, v := range others {
 			if cause := context.Cause(v.ctx); !errors.Is(cause, syscall.EIO) {
-				s.t.Errorf("node=%s stopped with cause=%v, expected %v", v.NodeID, cause, syscall.EIO)
+				s.t.Errorf("node=%s stopped with cause=%v, expected %v", v.host.NodeID, cause, syscall.EIO)
 			}
 		}
 		if commit := primary.getCommit(); commit >= sequence || int(failureCount.Load()) != len(others) {
@@ -147,7 +147,7 @@ func TestVoterReconnectsAfterItsConnectionsClose(t *testing.T) {
 	})
 }
 
-// The bubble fails the test if a goroutine of a closed instance remains.
+// The bubble fails the test if a goroutine of a closed runtime remains.
 func TestCommittedFramesSurviveThePrimarysShutdown(t *testing.T) {
 	runShardTest(t, func(s *testShard, primary *testVoter, others []*testVoter) {
 		others[0].isDeaf.Store(true)
@@ -158,7 +158,7 @@ func TestCommittedFramesSurviveThePrimarysShutdown(t *testing.T) {
 		s.waitUntilApplied(s.write(100), others...)
 		for _, v := range others {
 			if isKept, err := v.log.Contains(committed); !isKept {
-				s.t.Errorf("node=%s lacks the committed position=%s: %v", v.NodeID, committed, err)
+				s.t.Errorf("node=%s lacks the committed position=%s: %v", v.host.NodeID, committed, err)
 			}
 		}
 	})

@@ -21,13 +21,13 @@ const (
 
 // runRetention expires, while the node is the primary, the payments that are both
 // older than payment_retention and archived. Replicas follow the log, not a clock.
-func (i *instance) runRetention(ctx context.Context) error {
-	retention := time.Duration(i.Cluster.Settings.PaymentRetention)
+func (r *ReplicaRuntime) runRetention(ctx context.Context) error {
+	retention := time.Duration(r.host.Cluster.Settings.PaymentRetention)
 	for retention > 0 && wakeup.Sleep(ctx, servingCheckInterval) {
-		if now := i.shardClock.Now().Earliest; i.executor.IsServing() && !now.IsZero() {
-			horizons := writeset.Horizons{Sequence: i.findSequenceHorizon(now.Add(-retention)), Time: i.findTimeHorizon(now, retention)}
-			if horizons != (writeset.Horizons{}) && i.confirmBackupProgress(ctx) {
-				i.executor.AdvanceHorizons(horizons, i.getArchivedSequence())
+		if now := r.host.shardClock.Now().Earliest; r.executor.IsServing() && !now.IsZero() {
+			horizons := writeset.Horizons{Sequence: r.findSequenceHorizon(now.Add(-retention)), Time: r.findTimeHorizon(now, retention)}
+			if horizons != (writeset.Horizons{}) && r.host.confirmBackupProgress(ctx) {
+				r.executor.AdvanceHorizons(horizons, r.getArchivedSequence())
 			}
 			wakeup.Sleep(ctx, min(retentionInterval, retention))
 		}
@@ -36,20 +36,20 @@ func (i *instance) runRetention(ctx context.Context) error {
 }
 
 // findSequenceHorizon returns 0 if no further record has expired.
-func (i *instance) findSequenceHorizon(cutoff time.Time) gtid.Sequence {
-	horizon, err := i.engine.FindHorizon(cutoff, i.shardClock.Now().Latest)
+func (r *ReplicaRuntime) findSequenceHorizon(cutoff time.Time) gtid.Sequence {
+	horizon, err := r.engine.FindHorizon(cutoff, r.host.shardClock.Now().Latest)
 	if err != nil {
-		i.Logger.Warn("expire payments", "error", err)
+		r.host.Logger.Warn("expire payments", "error", err)
 	}
 	return horizon
 }
 
 // findTimeHorizon returns 0 if the time horizon should stay.
-func (i *instance) findTimeHorizon(now time.Time, retention time.Duration) writeset.KeyTime {
-	horizon, current := writeset.KeyTime(now.Add(-retention).UnixMilli()), i.engine.TimeHorizon()
-	newest, step := i.engine.NewestKeyTime(), min(retention/timeHorizonStepDivisor, maxTimeHorizonStep)
+func (r *ReplicaRuntime) findTimeHorizon(now time.Time, retention time.Duration) writeset.KeyTime {
+	horizon, current := writeset.KeyTime(now.Add(-retention).UnixMilli()), r.engine.TimeHorizon()
+	newest, step := r.engine.NewestKeyTime(), min(retention/timeHorizonStepDivisor, maxTimeHorizonStep)
 	// After a return to other ids, the horizon only has to pass the remaining timed records.
-	isNeeded := i.Cluster.Settings.PaymentIDs == config.PaymentIDsUUIDv7 || newest > 0 && newest >= current
+	isNeeded := r.host.Cluster.Settings.PaymentIDs == config.PaymentIDsUUIDv7 || newest > 0 && newest >= current
 	if !isNeeded || int64(horizon-current) < step.Milliseconds() {
 		return 0
 	}

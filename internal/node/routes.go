@@ -19,40 +19,40 @@ const (
 )
 
 // watchContact keeps isContactOverdue, syncStall and ledAt current until ctx ends.
-func (n *node) watchContact(ctx context.Context) {
+func (h *Host) watchContact(ctx context.Context) {
 	for contactAt := time.Now(); wakeup.Sleep(ctx, contactCheckInterval); {
-		if n.hasContact() {
+		if h.hasContact() {
 			contactAt = time.Now()
 		}
-		n.isContactOverdue.Store(time.Since(contactAt) > contactTimeout)
-		if i := n.instance.Load(); i != nil {
-			progress := i.getProgress()
-			n.syncStall.observeProgress(progress, time.Now())
+		h.isContactOverdue.Store(time.Since(contactAt) > contactTimeout)
+		if r := h.runtime.Load(); r != nil {
+			progress := r.getProgress()
+			h.syncStall.observeProgress(progress, time.Now())
 			if progress.LeaderEpoch != 0 {
-				n.ledAt.Store(new(time.Now()))
+				h.ledAt.Store(new(time.Now()))
 			}
 		}
 	}
 }
 
 // hasContact reports whether the node is a working primary, or hears from one.
-func (n *node) hasContact() bool {
-	i := n.instance.Load()
-	if i == nil {
+func (h *Host) hasContact() bool {
+	r := h.runtime.Load()
+	if r == nil {
 		return false
 	}
-	progress := i.executor.Progress()
-	return !progress.PrimaryLost && (progress.LeaderEpoch == 0 || n.GetStatus().State != shard.StateBlocked)
+	progress := r.executor.Progress()
+	return !progress.PrimaryLost && (progress.LeaderEpoch == 0 || h.GetStatus().State != shard.StateBlocked)
 }
 
 // hasLostShard becomes true after contactTimeout without contact, and false as soon as contact returns.
-func (n *node) hasLostShard() bool { return n.isContactOverdue.Load() && !n.hasContact() }
+func (h *Host) hasLostShard() bool { return h.isContactOverdue.Load() && !h.hasContact() }
 
-func (n *node) getConnectivity() server.Connectivity {
+func (h *Host) getConnectivity() server.Connectivity {
 	switch {
-	case !n.hasLostShard():
+	case !h.hasLostShard():
 		return server.Connected
-	case n.routes.ReachesOtherShard():
+	case h.routes.ReachesOtherShard():
 		return server.ShardUnreachable
 	default:
 		return server.Isolated
@@ -60,17 +60,17 @@ func (n *node) getConnectivity() server.Connectivity {
 }
 
 // serveRoute also answers while the node opens its data, since old voters must learn of a forced failover then too (S3).
-func (n *node) serveRoute(*http.Request) (nodeapi.HistoryReport, error) {
-	route := nodeapi.Route{ClusterID: n.Cluster.ID, Shard: n.spec.Shard}
-	if i := n.instance.Load(); i != nil && i.ctx.Err() == nil {
-		progress := i.executor.Progress()
+func (h *Host) serveRoute(*http.Request) (nodeapi.HistoryReport, error) {
+	route := nodeapi.Route{ClusterID: h.Cluster.ID, Shard: h.spec.Shard}
+	if r := h.runtime.Load(); r != nil && r.ctx.Err() == nil {
+		progress := r.executor.Progress()
 		route.Epoch, route.Primary = progress.PrimaryEpoch, progress.Primary
 		// Until its first timeout, a restarted node does not suspect the primary that its log names.
-		route.IsCurrent = progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard() && progress.CurrentAt.After(n.startedAt)
+		route.IsCurrent = progress.Primary != "" && !progress.PrimaryLost && !h.hasLostShard() && progress.CurrentAt.After(h.startedAt)
 	}
-	return nodeapi.HistoryReport{Route: route, Claims: lineage.BuildClaims(n.directory.State()), SignedRecovery: n.evidence.get().Proof.GetSigned()}, nil
+	return nodeapi.HistoryReport{Route: route, Claims: lineage.BuildClaims(h.directory.State()), SignedRecovery: h.evidence.get().Proof.GetSigned()}, nil
 }
 
-func (n *node) queryRoute(ctx context.Context, address string) (nodeapi.Route, error) {
-	return nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL).GetRoute(ctx, address)
+func (h *Host) queryRoute(ctx context.Context, address string) (nodeapi.Route, error) {
+	return nodeapi.NewClient(h.Network.HTTPClient(), h.Network.URL).GetRoute(ctx, address)
 }

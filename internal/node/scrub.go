@@ -26,19 +26,19 @@ const (
 // runScrubs reads the storage and the retained log again and again, so that
 // damage is found while other replicas still have good copies. RunRepairs then
 // repairs the storage, and runMaintenance purges a damaged part of the log.
-func (i *instance) runScrubs(ctx context.Context) error {
+func (r *ReplicaRuntime) runScrubs(ctx context.Context) error {
 	limiter := rate.NewLimiter(scrubRate, scrubBurstSize)
 	for delay := firstScrubDelay - rand.N(firstScrubDelay/2); wakeup.Sleep(ctx, delay); delay = scrubPause {
-		storageErr := i.engine.Scrub(ctx, limiter)
-		logSize, logErr := i.log.Scrub(ctx, limiter)
-		i.diskMetrics.scrubbedLogSize.Add(float64(logSize))
+		storageErr := r.engine.Scrub(ctx, limiter)
+		logSize, logErr := r.log.Scrub(ctx, limiter)
+		r.host.diskMetrics.scrubbedLogSize.Add(float64(logSize))
 		if errors.Is(logErr, wal.ErrCorrupt) {
-			i.diskMetrics.logDamage.Inc()
+			r.host.diskMetrics.logDamage.Inc()
 		}
 		if err := errors.Join(storageErr, logErr); err == nil {
-			i.diskReport.update(func(status *nodeapi.DiskStatus) { status.ScrubbedAt = time.Now() })
+			r.host.diskReport.update(func(status *nodeapi.DiskStatus) { status.ScrubbedAt = time.Now() })
 		} else if ctx.Err() == nil || errors.Is(err, storage.ErrCorrupt) { // A repair may have ended the pass.
-			i.Logger.Error("the scrub has found an error", "error", err)
+			r.host.Logger.Error("the scrub has found an error", "error", err)
 		}
 	}
 	return nil

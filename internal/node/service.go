@@ -15,21 +15,21 @@ import (
 
 // This file gives the election what it cannot see in the log (E9, E14).
 
-func (i *instance) getService() election.Service {
+func (r *ReplicaRuntime) getService() election.Service {
 	var processorTime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processorTime) // It fails only for an unknown clock.
 	return election.Service{
-		ReadLatency:   i.engine.GetReadLatency(),
+		ReadLatency:   r.engine.GetReadLatency(),
 		ProcessorTime: time.Duration(processorTime.Nano()),
-		IsCold:        !i.engine.IsWarm(),
-		HasBulkLoad:   i.server.PollBulkLoad(),
-		WaitPercent:   int(i.waitPercent.Load()),
-		IsUnusable:    i.isDiskFull.Load() || i.isLeaving.Load() || i.admissionHealth.cause.Load() != nil,
+		IsCold:        !r.engine.IsWarm(),
+		HasBulkLoad:   r.server.PollBulkLoad(),
+		WaitPercent:   int(r.waitPercent.Load()),
+		IsUnusable:    r.isDiskFull.Load() || r.isLeaving.Load() || r.admissionHealth.cause.Load() != nil,
 	}
 }
 
-func (i *instance) reportUnreachable(epoch gtid.Epoch, isWriter bool) {
-	i.step(func(replica *protocol.Replica) { replica.ReportUnreachable(epoch, isWriter) })
+func (r *ReplicaRuntime) reportUnreachable(epoch gtid.Epoch, isWriter bool) {
+	r.step(func(replica *protocol.Replica) { replica.ReportUnreachable(epoch, isWriter) })
 }
 
 // countHostPrimaries returns the planned peers with their HostPrimaryCount.

@@ -26,10 +26,10 @@ const (
 
 // loadShardClock resumes the saved steady clock. Without one, the wall clock alone
 // may not start it, since a clock that is ahead would age the stored records.
-func (n *node) loadShardClock() *shardclock.Clock {
+func (h *Host) loadShardClock() *shardclock.Clock {
 	var saved shardclock.Reading
-	if err := n.directory.ReadMetadata(datadir.ClockFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.Logger.Warn("cannot read the steady clock; taking the time from the stored records or the voters", "error", err)
+	if err := h.directory.ReadMetadata(datadir.ClockFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.Logger.Warn("cannot read the steady clock; taking the time from the stored records or the voters", "error", err)
 	}
 	if saved.Steady.IsZero() {
 		return shardclock.NewUnstarted(time.Now)
@@ -39,13 +39,13 @@ func (n *node) loadShardClock() *shardclock.Clock {
 
 // startShardClock starts the steady clock, unless it runs, at the last time that engine's records
 // show the shard to have reached. If they show none, only a primary knows that there is nothing to age.
-func (n *node) startShardClock(engine *storage.Engine, isPrimary bool) {
-	if n.shardClock.IsStarted() {
+func (h *Host) startShardClock(engine *storage.Engine, isPrimary bool) {
+	if h.shardClock.IsStarted() {
 		return
 	}
 	recordTime, err := engine.FindLastRecordTime()
 	if err != nil {
-		n.Logger.Warn("cannot start the steady clock", "error", err)
+		h.Logger.Warn("cannot start the steady clock", "error", err)
 		return
 	}
 	times := []time.Time{recordTime}
@@ -53,44 +53,44 @@ func (n *node) startShardClock(engine *storage.Engine, isPrimary bool) {
 		times = append(times, time.UnixMilli(int64(newest)))
 	}
 	if horizon := engine.TimeHorizon(); horizon > 0 {
-		times = append(times, time.UnixMilli(int64(horizon)).Add(time.Duration(n.Cluster.Settings.PaymentRetention)))
+		times = append(times, time.UnixMilli(int64(horizon)).Add(time.Duration(h.Cluster.Settings.PaymentRetention)))
 	}
 	if reached := slices.MaxFunc(times, time.Time.Compare); !reached.IsZero() {
-		n.shardClock.Start(reached)
+		h.shardClock.Start(reached)
 	} else if isPrimary {
-		n.shardClock.Start()
+		h.shardClock.Start()
 	}
 }
 
 // serveClock shows no steady clock until that has started.
-func (n *node) serveClock(*http.Request) (shardclock.Reading, error) {
-	if !n.shardClock.IsStarted() {
-		return shardclock.Reading{Wall: n.shardClock.Read().Wall}, nil
+func (h *Host) serveClock(*http.Request) (shardclock.Reading, error) {
+	if !h.shardClock.IsStarted() {
+		return shardclock.Reading{Wall: h.shardClock.Read().Wall}, nil
 	}
-	return n.shardClock.Read(), nil
+	return h.shardClock.Read(), nil
 }
 
 // synchronizeShardClock compares a voter's clocks with the other voters'. Every node
 // saves its clocks for its next start, since a forced failover can make it a voter.
-func (n *node) synchronizeShardClock(ctx context.Context) {
-	client := n.newMemberClient()
+func (h *Host) synchronizeShardClock(ctx context.Context) {
+	client := h.newMemberClient()
 	delays := wakeup.NewBackoff(minClockSyncInterval, maxClockSyncInterval)
 	for interval := delays.NextBackOff(); wakeup.Sleep(ctx, interval); {
-		own, isMember := n.getMembers()[n.NodeID]
+		own, isMember := h.getMembers()[h.NodeID]
 		if !isMember {
 			continue
 		}
 		interval = delays.NextBackOff()
 		isVoter := own.Role == shard.RoleVoter
-		if isVoter || !n.shardClock.IsStarted() {
-			n.applyClockReadings(queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
+		if isVoter || !h.shardClock.IsStarted() {
+			h.applyClockReadings(queryOtherVoters(ctx, h, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
 				reading, _ := client.ReadClock(ctx, voter.AdminAddress) // A silent voter has a zero reading.
 				return reading
 			}), isVoter)
 		}
-		if n.shardClock.IsStarted() {
-			if err := n.directory.WriteMetadata(datadir.ClockFile, n.shardClock.Read()); err != nil {
-				n.Logger.Warn("cannot save the steady clock", "error", err)
+		if h.shardClock.IsStarted() {
+			if err := h.directory.WriteMetadata(datadir.ClockFile, h.shardClock.Read()); err != nil {
+				h.Logger.Warn("cannot save the steady clock", "error", err)
 			}
 		} else if isVoter && interval > clockStartInterval {
 			delays = wakeup.NewBackoff(clockStartInterval, maxClockSyncInterval)
@@ -100,7 +100,7 @@ func (n *node) synchronizeShardClock(ctx context.Context) {
 }
 
 // applyClockReadings takes one reading, which may be zero, for each other voter.
-func (n *node) applyClockReadings(readings []shardclock.Reading, isVoter bool) {
+func (h *Host) applyClockReadings(readings []shardclock.Reading, isVoter bool) {
 	voterCount := len(readings) + 1
 	var wallTimes []time.Time
 	for _, reading := range readings {
@@ -108,21 +108,21 @@ func (n *node) applyClockReadings(readings []shardclock.Reading, isVoter bool) {
 			wallTimes = append(wallTimes, reading.Wall)
 		}
 	}
-	n.shardClock.CompareWallClocks(wallTimes, voterCount)
+	h.shardClock.CompareWallClocks(wallTimes, voterCount)
 	readings = slices.DeleteFunc(readings, func(r shardclock.Reading) bool { return r.Steady.IsZero() })
 	if len(readings) > 0 {
-		n.shardClock.Start(slices.MinFunc(readings, func(a, b shardclock.Reading) int { return a.Steady.Compare(b.Steady) }).Steady)
+		h.shardClock.Start(slices.MinFunc(readings, func(a, b shardclock.Reading) int { return a.Steady.Compare(b.Steady) }).Steady)
 	}
 	if isVoter {
-		n.shardClock.Synchronize(readings, voterCount)
+		h.shardClock.Synchronize(readings, voterCount)
 	}
 }
 
 // awaitShardClock starts the steady clock of a primary that has found no other to follow.
-func (i *instance) awaitShardClock(ctx context.Context) error {
-	for !i.shardClock.IsStarted() && wakeup.Sleep(ctx, minClockSyncInterval) {
-		if i.executor.IsServing() {
-			i.startShardClock(i.engine, true)
+func (r *ReplicaRuntime) awaitShardClock(ctx context.Context) error {
+	for !r.host.shardClock.IsStarted() && wakeup.Sleep(ctx, minClockSyncInterval) {
+		if r.executor.IsServing() {
+			r.host.startShardClock(r.engine, true)
 		}
 	}
 	return nil

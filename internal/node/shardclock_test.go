@@ -13,27 +13,27 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-func applyRecord(t *testing.T, i *instance, key string, frameTime time.Time) {
+func applyRecord(t *testing.T, r *ReplicaRuntime, key string, frameTime time.Time) {
 	t.Helper()
 	var builder writeset.Builder
 	builder.PutRecord([]byte(key), []byte("record"))
 	builder.EndTransaction()
-	f := frame.Build(i.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: frameTime}, builder.Bytes())
-	requireNoError(t, i.log.Append(f))
-	requireNoError(t, i.log.Sync())
-	requireNoError(t, i.engine.Apply([]frame.Frame{f}))
+	f := frame.Build(r.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: frameTime}, builder.Bytes())
+	requireNoError(t, r.log.Append(f))
+	requireNoError(t, r.log.Sync())
+	requireNoError(t, r.engine.Apply([]frame.Frame{f}))
 }
 
 func TestSteadyClockWithoutSavedReadingStartsAtLastRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, recordTime := vfs.NewMem(), time.Now().Add(-100*24*time.Hour)
-		first := openInstance(t, sizedFS{disk}, "/", "voter", nil)
+		first := openRuntime(t, sizedFS{disk}, "/", "voter", nil)
 		applyRecord(t, first, "payment", recordTime)
 		first.stop(nil)
 		requireNoError(t, first.close())
-		requireNoError(t, first.directory.Close())
+		requireNoError(t, first.host.directory.Close())
 
-		if steady := startDiskTasks(t, disk, "voter").shardClock.Read().Steady; steady.Sub(recordTime).Abs() > time.Minute {
+		if steady := startDiskTasks(t, disk, "voter").host.shardClock.Read().Steady; steady.Sub(recordTime).Abs() > time.Minute {
 			t.Errorf("steady=%v, expected the record's time=%v and not the wall clock", steady, recordTime)
 		}
 	})
@@ -41,32 +41,32 @@ func TestSteadyClockWithoutSavedReadingStartsAtLastRecord(t *testing.T) {
 
 func TestEmptyVoterShowsNoSteadyClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if reading, _ := startDiskTasks(t, vfs.NewMem(), "voter").serveClock(nil); !reading.Steady.IsZero() {
+		if reading, _ := startDiskTasks(t, vfs.NewMem(), "voter").host.serveClock(nil); !reading.Steady.IsZero() {
 			t.Errorf("reading=%+v, expected none: a majority of empty voters would outvote the one with the records", reading)
 		}
 	})
 }
 
 // advanceSteadyClock makes the wall clock of i slow by offset, as the other voters' readings would.
-func advanceSteadyClock(i *instance, offset time.Duration) {
+func advanceSteadyClock(r *ReplicaRuntime, offset time.Duration) {
 	reading := shardclock.Reading{Wall: time.Now().Add(offset), Steady: time.Now().Add(offset)}
-	i.applyClockReadings([]shardclock.Reading{reading, reading}, true)
+	r.host.applyClockReadings([]shardclock.Reading{reading, reading}, true)
 }
 
 func TestSlowWallClockSkipsNoYoungRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const offset = 2 * time.Hour
 		disk := vfs.NewMem()
-		first := openInstance(t, sizedFS{disk}, "/", "voter", nil)
+		first := openRuntime(t, sizedFS{disk}, "/", "voter", nil)
 		applyRecord(t, first, "young", time.Now().Add(offset))
 		first.stop(nil)
 		requireNoError(t, first.close())
-		requireNoError(t, first.directory.Close())
+		requireNoError(t, first.host.directory.Close())
 
-		i := startDiskTasks(t, disk, "voter")
-		applyRecord(t, i, "stamped by a slow clock", time.Now())
-		advanceSteadyClock(i, offset)
-		if horizon := i.findSequenceHorizon(i.shardClock.Now().Earliest.Add(-time.Hour)); horizon != 0 {
+		r := startDiskTasks(t, disk, "voter")
+		applyRecord(t, r, "stamped by a slow clock", time.Now())
+		advanceSteadyClock(r, offset)
+		if horizon := r.findSequenceHorizon(r.host.shardClock.Now().Earliest.Add(-time.Hour)); horizon != 0 {
 			t.Errorf("horizon=%d, expected that no record expires", horizon)
 		}
 	})
@@ -77,13 +77,13 @@ func TestWinnerStampsRecordsWithItsVotersTime(t *testing.T) {
 		const offset = 2 * time.Hour
 		slow := others[0]
 		for _, v := range append(others[1:], primary) {
-			advanceSteadyClock(v.instance, offset)
+			advanceSteadyClock(v.ReplicaRuntime, offset)
 		}
 		s.waitUntil("the switchover", func() bool {
-			primary.step(func(replica *protocol.Replica) { _, _ = replica.StartSwitchover(slow.NodeID) }) // It is refused until the target is caught up.
+			primary.step(func(replica *protocol.Replica) { _, _ = replica.StartSwitchover(slow.host.NodeID) }) // It is refused until the target is caught up.
 			return slow.getProgress().Accepting
 		})
-		if lead := time.Until(slow.shardClock.Now().Latest); lead < offset-time.Minute {
+		if lead := time.Until(slow.host.shardClock.Now().Latest); lead < offset-time.Minute {
 			t.Errorf("the new primary stamps records lead=%v ahead of its slow clock, expected %v", lead, offset)
 		}
 	})

@@ -58,14 +58,14 @@ func isExhausted(status nodeapi.DiskStatus) bool {
 }
 
 // measureAvailableSize returns the space that storage may use. That is 0 after an error, which also ends runSpaceMonitor.
-func (n *node) measureAvailableSize() int64 {
-	usage, _ := n.spaceMeter.measure()
+func (h *Host) measureAvailableSize() int64 {
+	usage, _ := h.spaceMeter.measure()
 	return int64(usage.AvailBytes) - getLogReserveSize(usage)
 }
 
 // waitForLogSpace makes the writes of the log and the state wait for space until ctx ends. The node then counts as one whose disk hangs.
-func (i *instance) waitForLogSpace(ctx context.Context) error {
-	for _, waiter := range []*fsutil.SpaceWaiter{&i.logFS, &i.stateWaiter} {
+func (r *ReplicaRuntime) waitForLogSpace(ctx context.Context) error {
+	for _, waiter := range []*fsutil.SpaceWaiter{&r.logFS, &r.host.stateWaiter} {
 		waiter.IsEnabled.Store(true)
 		defer waiter.IsEnabled.Store(false)
 	}
@@ -92,26 +92,26 @@ func classifySpace(usage vfs.DiskUsage, pendingSize uint64, previous nodeapi.Spa
 }
 
 // runSpaceMonitor measures the node's own disk.
-func (i *instance) runSpaceMonitor(ctx context.Context) error {
+func (r *ReplicaRuntime) runSpaceMonitor(ctx context.Context) error {
 	var ballastWarning sync.Once
 	for previous := nodeapi.SpaceOK; ctx.Err() == nil; wakeup.Sleep(ctx, spaceInterval) {
-		i.spaceMeter.recheckRefusal()
-		usage, err := i.spaceMeter.measure()
+		r.host.spaceMeter.recheckRefusal()
+		usage, err := r.host.spaceMeter.measure()
 		if err != nil {
-			return fmt.Errorf("measure the space of data_directory=%s: %w", i.directory.Path, err)
+			return fmt.Errorf("measure the space of data_directory=%s: %w", r.host.directory.Path, err)
 		}
-		space := classifySpace(usage.DiskUsage, i.engine.PendingSize(), previous)
-		i.isDiskFull.Store(space == nodeapi.SpaceFull)
-		i.diskReport.update(func(status *nodeapi.DiskStatus) {
+		space := classifySpace(usage.DiskUsage, r.engine.PendingSize(), previous)
+		r.isDiskFull.Store(space == nodeapi.SpaceFull)
+		r.host.diskReport.update(func(status *nodeapi.DiskStatus) {
 			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.GetSize(), usage.AvailBytes
 			status.SpaceLimit = usage.Limit
 		})
-		i.isDiskExhausted.Store(isExhausted(i.diskReport.get()))
-		if err := i.adjustBallasts(usage, space, i.engine.ManifestSize()); err != nil {
-			ballastWarning.Do(func() { i.Logger.Warn("cannot reserve space for a start on a full disk", "error", err) })
+		r.isDiskExhausted.Store(isExhausted(r.host.diskReport.get()))
+		if err := r.host.adjustBallasts(usage, space, r.engine.ManifestSize()); err != nil {
+			ballastWarning.Do(func() { r.host.Logger.Warn("cannot reserve space for a start on a full disk", "error", err) })
 		}
 		if space != previous {
-			i.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes, "limit", cmp.Or(usage.Limit, "free blocks"))
+			r.host.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes, "limit", cmp.Or(usage.Limit, "free blocks"))
 			previous = space
 		}
 	}
@@ -120,11 +120,11 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 
 // runVoterSpaceMonitor watches the other voters' disks while the node is the
 // primary. A replica cannot refuse a frame, so only the primary can spare them.
-func (i *instance) runVoterSpaceMonitor(ctx context.Context) error {
+func (r *ReplicaRuntime) runVoterSpaceMonitor(ctx context.Context) error {
 	for wakeup.Sleep(ctx, voterSpaceInterval) {
 		fullCount, exhaustedCount := 0, 0
-		if i.getProgress().LeaderEpoch != 0 {
-			for _, status := range i.pollOtherVoters(ctx) {
+		if r.getProgress().LeaderEpoch != 0 {
+			for _, status := range r.host.pollOtherVoters(ctx) {
 				if status.Disk.Space == nodeapi.SpaceFull {
 					fullCount++
 				}
@@ -133,8 +133,8 @@ func (i *instance) runVoterSpaceMonitor(ctx context.Context) error {
 				}
 			}
 		}
-		i.areVotersFull.Store(fullCount > toleratedFullVoterCount)
-		i.areVotersExhausted.Store(exhaustedCount > toleratedFullVoterCount)
+		r.areVotersFull.Store(fullCount > toleratedFullVoterCount)
+		r.areVotersExhausted.Store(exhaustedCount > toleratedFullVoterCount)
 	}
 	return nil
 }
@@ -145,20 +145,20 @@ var (
 )
 
 // checkSpace returns the reason to refuse writes that add data, or nil.
-func (i *instance) checkSpace() error {
+func (r *ReplicaRuntime) checkSpace() error {
 	switch {
-	case i.isDiskExhausted.Load():
-		return i.nameSpaceLimit(executor.ErrNoSpaceForRemovals)
-	case i.areVotersExhausted.Load():
+	case r.isDiskExhausted.Load():
+		return r.host.nameSpaceLimit(executor.ErrNoSpaceForRemovals)
+	case r.areVotersExhausted.Load():
 		return executor.ErrNoSpaceForRemovals
-	case i.isDiskFull.Load():
-		return i.nameSpaceLimit(errDiskFull)
-	case i.areVotersFull.Load():
+	case r.isDiskFull.Load():
+		return r.host.nameSpaceLimit(errDiskFull)
+	case r.areVotersFull.Load():
 		return errVotersFull
 	}
 	return nil
 }
 
-func (n *node) nameSpaceLimit(err error) error {
-	return fmt.Errorf("%w%s", err, n.diskReport.get().FormatSpaceLimit())
+func (h *Host) nameSpaceLimit(err error) error {
+	return fmt.Errorf("%w%s", err, h.diskReport.get().FormatSpaceLimit())
 }

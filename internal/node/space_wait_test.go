@@ -23,36 +23,36 @@ import (
 func TestLogWaitsForSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFull atomic.Bool
-		i := openInstance(t, errorfs.Wrap(sizedFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		r := openRuntime(t, errorfs.Wrap(sizedFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/") {
 				return syscall.ENOSPC
 			}
 			return nil
 		})), "/", "node", nil)
-		i.spawn(i.runSyncer)
-		i.spawn(i.waitForLogSpace)
+		r.spawn(r.runSyncer)
+		r.spawn(r.waitForLogSpace)
 		synctest.Wait()
 		isFull.Store(true)
-		appendFrame(t, i, 10, shard.Progress{})
+		appendFrame(t, r, 10, shard.Progress{})
 		time.Sleep(time.Minute)
 		isFull.Store(false)
 		time.Sleep(time.Second)
-		if synced, cause := i.log.Synced(), context.Cause(i.ctx); synced != 1 || cause != nil {
+		if synced, cause := r.log.Synced(), context.Cause(r.ctx); synced != 1 || cause != nil {
 			t.Errorf("synced=%d with cause=%v once there is space, expected 1 and nil", synced, cause)
 		}
-		i.stop(nil)
-		requireNoError(t, i.close())
+		r.stop(nil)
+		requireNoError(t, r.close())
 	})
 }
 
 func TestRemovalsAreRefusedBeforeTheDiskRunsOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMem()
-		i := startDiskTasks(t, fileSystem, "node", (*instance).runSpaceMonitor)
+		r := startDiskTasks(t, fileSystem, "node", (*ReplicaRuntime).runSpaceMonitor)
 		for percent, isExhausted := range map[int]bool{96: false, 99: true} {
 			requireNoError(t, fsutil.WriteFile(fileSystem, "/filler", make([]byte, testDiskSize/100*percent)))
 			time.Sleep(time.Second)
-			if err := i.checkSpace(); err == nil || errors.Is(err, executor.ErrNoSpaceForRemovals) != isExhausted {
+			if err := r.checkSpace(); err == nil || errors.Is(err, executor.ErrNoSpaceForRemovals) != isExhausted {
 				t.Errorf("checkSpace() = %v at percent=%d, expected an error with is_exhausted=%t", err, percent, isExhausted)
 			}
 		}
@@ -63,47 +63,47 @@ func TestUnreportedLimitActsAsFullDisk(t *testing.T) {
 	for _, cause := range []syscall.Errno{syscall.EDQUOT, syscall.EFBIG, syscall.ENOSPC} {
 		synctest.Test(t, func(t *testing.T) {
 			var isLimited atomic.Bool
-			i := openInstance(t, errorfs.Wrap(sizedFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			r := openRuntime(t, errorfs.Wrap(sizedFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if isLimited.Load() && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileWrite) {
 					return cause
 				}
 				return nil
 			})), "/", "node", nil)
-			for _, task := range []func(context.Context) error{i.runSyncer, i.waitForLogSpace, i.runSpaceMonitor} {
-				i.spawn(task)
+			for _, task := range []func(context.Context) error{r.runSyncer, r.waitForLogSpace, r.runSpaceMonitor} {
+				r.spawn(task)
 			}
 			synctest.Wait()
 			isLimited.Store(true)
-			appendFrame(t, i, 10, shard.Progress{})
-			i.spawn(func(context.Context) error { return i.directory.SaveState(shard.DurableState{PromisedEpoch: 7}) })
+			appendFrame(t, r, 10, shard.Progress{})
+			r.spawn(func(context.Context) error { return r.host.directory.SaveState(shard.DurableState{PromisedEpoch: 7}) })
 			for range 100 {
 				time.Sleep(time.Second)
-				if err := i.checkSpace(); err == nil || !strings.Contains(err.Error(), cause.Error()) || i.diskReport.get().Space != nodeapi.SpaceFull {
-					t.Fatalf("checkSpace() = %v with disk=%+v, expected a full disk with cause=%v", err, i.diskReport.get(), cause)
+				if err := r.checkSpace(); err == nil || !strings.Contains(err.Error(), cause.Error()) || r.host.diskReport.get().Space != nodeapi.SpaceFull {
+					t.Fatalf("checkSpace() = %v with disk=%+v, expected a full disk with cause=%v", err, r.host.diskReport.get(), cause)
 				}
 			}
 			isLimited.Store(false)
 			time.Sleep(3 * time.Second)
-			if err := errors.Join(i.checkSpace(), context.Cause(i.ctx)); err != nil || i.log.Synced() != 1 || i.directory.State().PromisedEpoch != 7 {
-				t.Errorf("error=%v synced=%d state=%+v after the limit was raised, expected both writes", err, i.log.Synced(), i.directory.State())
+			if err := errors.Join(r.checkSpace(), context.Cause(r.ctx)); err != nil || r.log.Synced() != 1 || r.host.directory.State().PromisedEpoch != 7 {
+				t.Errorf("error=%v synced=%d state=%+v after the limit was raised, expected both writes", err, r.log.Synced(), r.host.directory.State())
 			}
-			i.stop(nil)
-			requireNoError(t, i.close())
+			r.stop(nil)
+			requireNoError(t, r.close())
 		})
 	}
 }
 
 func TestStartFreesBallastsAtUnreportedLimit(t *testing.T) {
 	fileSystem := sizedFS{vfs.NewMem()}
-	i := openInstance(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	r := openRuntime(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if hasBallast, _ := fsutil.Exists(fileSystem, "/node/"+string(datadir.StartBallast)); hasBallast && operation.Kind == errorfs.OpCreate {
 			return syscall.EDQUOT
 		}
 		return nil
 	})), "/", "node", nil)
-	i.stop(nil)
-	requireNoError(t, errors.Join(i.close(), i.spaceMeter.layout.CreateBallast(datadir.StartBallast, 1)))
-	reopened, err := i.openDisk()
+	r.stop(nil)
+	requireNoError(t, errors.Join(r.close(), r.host.spaceMeter.layout.CreateBallast(datadir.StartBallast, 1)))
+	reopened, err := r.host.openDisk()
 	requireNoError(t, err)
 	requireNoError(t, reopened.close())
 }

@@ -16,69 +16,69 @@ const lazySyncInterval = 100 * time.Millisecond
 // disk would keep it from reading heartbeats and confirming rounds, so that each end took the other for lost.
 const maxInlineSyncDuration = 50 * time.Millisecond
 
-// step calls input with exclusive access to the replica, unless the instance has
+// step calls input with exclusive access to the replica, unless the runtime has
 // stopped. It then ships what that has appended, and has runSyncer sync it.
-func (i *instance) step(input func(*protocol.Replica)) {
-	if i.runExclusively(input) {
-		i.urgentSync.Notify()
+func (r *ReplicaRuntime) step(input func(*protocol.Replica)) {
+	if r.runExclusively(input) {
+		r.urgentSync.Notify()
 	}
-	i.transport.ShipDueDownstreams()
+	r.transport.ShipDueDownstreams()
 }
 
 // stepAndSync is step for a caller that can wait for the disk, which saves waking runSyncer.
-func (i *instance) stepAndSync(input func(*protocol.Replica)) {
-	mustSync := i.runExclusively(input)
-	if i.transport.ShipDueDownstreams(); mustSync && i.syncStall.isSlow.Load() {
-		i.urgentSync.Notify()
+func (r *ReplicaRuntime) stepAndSync(input func(*protocol.Replica)) {
+	mustSync := r.runExclusively(input)
+	if r.transport.ShipDueDownstreams(); mustSync && r.host.syncStall.isSlow.Load() {
+		r.urgentSync.Notify()
 	} else if mustSync {
-		i.syncLog(true)
+		r.syncLog(true)
 	}
 }
 
 // runExclusively reports whether the caller has claimed the log's next sync.
-func (i *instance) runExclusively(input func(*protocol.Replica)) (mustSync bool) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.ctx.Err() != nil {
+func (r *ReplicaRuntime) runExclusively(input func(*protocol.Replica)) (mustSync bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
 		return false
 	}
-	input(i.replica)
-	if i.progress.Synced >= i.progress.Last || i.isSyncClaimed {
+	input(r.replica)
+	if r.progress.Synced >= r.progress.Last || r.isSyncClaimed {
 		return false
 	}
-	if i.isSyncClaimed = i.progress.IsVoter; !i.isSyncClaimed {
-		i.lazySync.Notify()
+	if r.isSyncClaimed = r.progress.IsVoter; !r.isSyncClaimed {
+		r.lazySync.Notify()
 	}
-	return i.isSyncClaimed
+	return r.isSyncClaimed
 }
 
 // syncLog is the group commit: each fsync covers whatever was appended during
 // the previous one. A failure ends the process (D5).
-func (i *instance) syncLog(isClaimed bool) {
+func (r *ReplicaRuntime) syncLog(isClaimed bool) {
 	startedAt := time.Now()
-	if err := i.log.Sync(); err != nil {
-		i.stop(fmt.Errorf("sync the log: %w", err))
+	if err := r.log.Sync(); err != nil {
+		r.stop(fmt.Errorf("sync the log: %w", err))
 	}
-	i.syncStall.isSlow.Store(time.Since(startedAt) > maxInlineSyncDuration)
-	i.step(func(replica *protocol.Replica) {
-		i.isSyncClaimed = i.isSyncClaimed && !isClaimed
+	r.host.syncStall.isSlow.Store(time.Since(startedAt) > maxInlineSyncDuration)
+	r.step(func(replica *protocol.Replica) {
+		r.isSyncClaimed = r.isSyncClaimed && !isClaimed
 		replica.HandleSynced()
 	})
 }
 
-func (i *instance) runSyncer(ctx context.Context) error {
+func (r *ReplicaRuntime) runSyncer(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-i.urgentSync:
-			i.syncLog(true)
-		case <-i.lazySync:
+		case <-r.urgentSync:
+			r.syncLog(true)
+		case <-r.lazySync:
 			select {
 			case <-time.After(lazySyncInterval):
-				i.syncLog(false)
-			case <-i.urgentSync:
-				i.syncLog(true)
+				r.syncLog(false)
+			case <-r.urgentSync:
+				r.syncLog(true)
 			}
 		}
 	}

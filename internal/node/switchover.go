@@ -22,10 +22,10 @@ const (
 var errStopped = errors.New("the replica is stopping or restarting")
 
 // switchOver returns once a successor is known, or the switchover can no longer take effect.
-func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
+func (r *ReplicaRuntime) switchOver(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
 	var started nodeapi.Switchover
 	err := errStopped
-	i.step(func(replica *protocol.Replica) { started, err = nodeapi.StartSwitchover(replica, i.progress, request) })
+	r.step(func(replica *protocol.Replica) { started, err = nodeapi.StartSwitchover(replica, r.progress, request) })
 	if err != nil {
 		return nodeapi.SwitchoverResult{}, err
 	}
@@ -33,54 +33,54 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
 	defer cancel()
 	var after shard.Progress
-	err = i.waitUntil(ctx, func() (isDone bool) {
-		i.step(func(replica *protocol.Replica) { after, isDone = i.progress, started.IsDone(replica, i.progress) })
+	err = r.waitUntil(ctx, func() (isDone bool) {
+		r.step(func(replica *protocol.Replica) { after, isDone = r.progress, started.IsDone(replica, r.progress) })
 		return isDone
 	})
 	return started.GetResult(after, err)
 }
 
 // transferLeadership gives the primary role, if this node has it, to another voter, and waits for the clients to follow.
-func (i *instance) transferLeadership() {
-	if !i.releasePrimaryRole() {
+func (r *ReplicaRuntime) transferLeadership() {
+	if !r.releasePrimaryRole() {
 		return
 	}
-	i.isLeaving.Store(true)
-	defer i.isLeaving.Store(false)
-	ctx, cancel := context.WithTimeout(i.ctx, redirectTimeout)
+	r.isLeaving.Store(true)
+	defer r.isLeaving.Store(false)
+	ctx, cancel := context.WithTimeout(r.ctx, redirectTimeout)
 	defer cancel()
 	// The node remains a voter meanwhile, so it may be elected again.
-	for i.server.WaitForRedirects(ctx); i.getProgress().LeaderEpoch != 0 && i.releasePrimaryRole(); {
-		i.server.WaitForRedirects(ctx)
+	for r.server.WaitForRedirects(ctx); r.getProgress().LeaderEpoch != 0 && r.releasePrimaryRole(); {
+		r.server.WaitForRedirects(ctx)
 	}
 }
 
 // releasePrimaryRole returns false if this node is the primary and finds no successor.
-func (i *instance) releasePrimaryRole() bool {
-	ctx, cancel := context.WithTimeout(i.ctx, leadershipTransferTimeout)
+func (r *ReplicaRuntime) releasePrimaryRole() bool {
+	ctx, cancel := context.WithTimeout(r.ctx, leadershipTransferTimeout)
 	defer cancel()
 	isPrimary := false
-	err := i.waitUntil(ctx, func() (isSettled bool) {
-		i.step(func(replica *protocol.Replica) {
-			isPrimary = i.progress.LeaderEpoch != 0
+	err := r.waitUntil(ctx, func() (isSettled bool) {
+		r.step(func(replica *protocol.Replica) {
+			isPrimary = r.progress.LeaderEpoch != 0
 			isSettled = !isPrimary || !replica.IsCoordinating() // A running switchover would refuse this one.
 		})
 		return isSettled
 	})
 	if err == nil && isPrimary {
 		var result nodeapi.SwitchoverResult
-		if result, err = i.switchOver(ctx, nodeapi.SwitchoverRequest{}); err == nil {
-			i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
+		if result, err = r.switchOver(ctx, nodeapi.SwitchoverRequest{}); err == nil {
+			r.host.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
 		}
 	}
 	if err != nil {
-		i.Logger.Warn("stopping without a successor", "error", err)
+		r.host.Logger.Warn("stopping without a successor", "error", err)
 	}
 	return err == nil
 }
 
 // waitUntil polls isDone. It serves operators' requests, not clients'.
-func (i *instance) waitUntil(ctx context.Context, isDone func() bool) error {
+func (r *ReplicaRuntime) waitUntil(ctx context.Context, isDone func() bool) error {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for !isDone() {
@@ -88,7 +88,7 @@ func (i *instance) waitUntil(ctx context.Context, isDone func() bool) error {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-i.ctx.Done():
+		case <-r.ctx.Done():
 			return errStopped
 		}
 	}

@@ -24,8 +24,8 @@ import (
 
 // unflushedReinstall is a receiver without storage, and a restarted donor whose storage precedes the receiver's log.
 type unflushedReinstall struct {
-	receiver *node
-	donor    *instance
+	receiver *Host
+	donor    *ReplicaRuntime
 	url      string
 	// The donor has applied frames[0], and has all frames in its log. The receiver's log starts after frames[2].
 	frames []frame.Frame
@@ -54,14 +54,14 @@ func newUnflushedReinstall(t *testing.T, verifiedIndex int) *unflushedReinstall 
 		return shard.DurableState{Incarnation: "original", Election: &shard.ElectionState{Origin: shard.Origin{Epoch: 1}, VerifiedCommit: verified}}
 	}
 	requireNoError(t, r.receiver.directory.SaveState(newState(gtid.GTID{})))
-	requireNoError(t, r.donor.directory.SaveState(newState(r.frames[verifiedIndex].Position().GTID)))
+	requireNoError(t, r.donor.host.directory.SaveState(newState(r.frames[verifiedIndex].Position().GTID)))
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if r.intercept == nil || !r.intercept(writer, request) {
-			r.donor.serveDonor(writer, request)
+			r.donor.host.serveDonor(writer, request)
 		}
 	}))
 	t.Cleanup(server.Close)
-	r.url, r.receiver.Cluster.ID = server.URL, r.donor.Cluster.ID
+	r.url, r.receiver.Cluster.ID = server.URL, r.donor.host.Cluster.ID
 	r.receiver.view.Load().Nodes["donor"] = topology.NodeSpec{ID: "donor", AdminAddress: strings.TrimPrefix(server.URL, "http://")}
 	return r
 }
@@ -149,7 +149,7 @@ func TestRestartedDonorServesNoLogBeyondVerifiedCommitOrReaderBase(t *testing.T)
 	for verifiedIndex, expectedIndex := range map[int]int{1: 0, 2: 2, 4: 2} {
 		r := newUnflushedReinstall(t, verifiedIndex)
 		last := r.frames[0].Position()
-		client := snapshot.Client{HTTPClient: newKeptLogClient(r.receiver), URL: r.url, ClusterID: r.donor.Cluster.ID}
+		client := snapshot.Client{HTTPClient: newKeptLogClient(r.receiver), URL: r.url, ClusterID: r.donor.host.Cluster.ID}
 		requireNoError(t, client.ReadLog(t.Context(), last, func(next frame.Frame) error {
 			last = next.Position()
 			return nil
@@ -164,10 +164,10 @@ func TestRestartedDonorServesNoLogBeyondVerifiedCommitOrReaderBase(t *testing.T)
 func TestReinstallAcceptsDonorBySealedCommit(t *testing.T) {
 	for _, addedSequenceCount := range []gtid.Sequence{0, 1000} {
 		r := newUnflushedReinstall(t, 1)
-		state, sealed := r.donor.directory.State(), r.frames[3].Position()
+		state, sealed := r.donor.host.directory.State(), r.frames[3].Position()
 		state.Election.VerifiedCommit.Sequence += addedSequenceCount
 		r.donor.log.SetVerifiedCommit(sealed.GTID)
-		requireNoError(t, errors.Join(r.donor.directory.SaveState(state), r.donor.log.SyncThrough(sealed.Sequence)))
+		requireNoError(t, errors.Join(r.donor.host.directory.SaveState(state), r.donor.log.SyncThrough(sealed.Sequence)))
 		r.requireReinstall(t)
 	}
 }

@@ -24,9 +24,9 @@ func TestRestartedNodeDonatesToVoterWithShorterLog(t *testing.T) {
 	frames := []frame.Frame{source.Commit(2, 10), source.Commit(2, 1)}
 	reader, donor := newNodeWithoutStorage(t, source, frames[0]), startDiskTasks(t, vfs.NewMem(), "donor")
 	requireNoError(t, errors.Join(donor.log.Append(frames[0]), donor.log.Append(frames[1]), donor.log.Sync(), donor.engine.Apply(frames)))
-	server := httptest.NewServer(http.HandlerFunc(donor.serveDonor))
+	server := httptest.NewServer(http.HandlerFunc(donor.host.serveDonor))
 	t.Cleanup(server.Close)
-	reader.Cluster.ID = donor.Cluster.ID
+	reader.Cluster.ID = donor.host.Cluster.ID
 	reader.view.Load().Nodes["donor"] = topology.NodeSpec{ID: "donor", AdminAddress: strings.TrimPrefix(server.URL, "http://")}
 
 	newState := func(origin gtid.Epoch, verified gtid.GTID) shard.DurableState {
@@ -38,8 +38,8 @@ func TestRestartedNodeDonatesToVoterWithShorterLog(t *testing.T) {
 	errant, copied, unsealed, purged := verified, verified, trailing, trailing
 	errant.Errant, copied.Incarnation, unsealed.UnsealedFrom, purged.HasUnverifiedBase = true, "", last.Sequence, true
 	requestLog := func(readerState, donorState shard.DurableState) error {
-		requireNoError(t, errors.Join(reader.directory.SaveState(readerState), donor.directory.SaveState(donorState)))
-		_, err := snapshot.Client{HTTPClient: newKeptLogClient(reader), URL: server.URL, ClusterID: donor.Cluster.ID}.Contains(t.Context(), last)
+		requireNoError(t, errors.Join(reader.directory.SaveState(readerState), donor.host.directory.SaveState(donorState)))
+		_, err := snapshot.Client{HTTPClient: newKeptLogClient(reader), URL: server.URL, ClusterID: donor.host.Cluster.ID}.Contains(t.Context(), last)
 		return err
 	}
 	for name, states := range map[string]struct{ reader, donor shard.DurableState }{
@@ -72,10 +72,10 @@ func TestStoppedNodeSavesVerifiedCommit(t *testing.T) {
 	s.waitUntilApplied(last, s.voters...)
 	for _, voter := range s.voters {
 		requireNoError(t, voter.shutDown())
-		log, err := audit.OpenLog(voter.directory.Layout, voter.directory.LogPath())
+		log, err := audit.OpenLog(voter.host.directory.Layout, voter.host.directory.LogPath())
 		requireNoError(t, err)
 		if commit := log.GetVerifiedCommit(); commit.Sequence < last {
-			t.Errorf("verified_commit=%s of node=%s, expected sequence=%d or later", commit, voter.NodeID, last)
+			t.Errorf("verified_commit=%s of node=%s, expected sequence=%d or later", commit, voter.host.NodeID, last)
 		}
 	}
 }

@@ -41,65 +41,65 @@ func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 }
 
 // offerView publishes and saves the node's view if offer returns true, and returns that result.
-func (n *node) offerView(offer func(*lineage.ViewFilter) bool) bool {
-	f := &n.viewFilter
+func (h *Host) offerView(offer func(*lineage.ViewFilter) bool) bool {
+	f := &h.viewFilter
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !offer(&f.filter) {
 		return false
 	}
-	n.view.Store(f.filter.GetView())
-	n.notifyViewChange()
+	h.view.Store(f.filter.GetView())
+	h.notifyViewChange()
 	f.file.save(new(f.filter))
 	return true
 }
 
 // newVerifier returns a verifier of what the controllers in the node's cluster file have signed.
 // signerUnit is that of network.Signers.
-func (n *node) newVerifier(signerUnit string) lineage.Verifier {
-	return lineage.Verifier{ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Verify: func(signed []byte) ([]byte, error) {
-		return n.Network.Verify(signed, network.Signers{Identities: n.Cluster.ListControllerIDs(), Unit: signerUnit})
+func (h *Host) newVerifier(signerUnit string) lineage.Verifier {
+	return lineage.Verifier{ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Verify: func(signed []byte) ([]byte, error) {
+		return h.Network.Verify(signed, network.Signers{Identities: h.Cluster.ListControllerIDs(), Unit: signerUnit})
 	}}
 }
 
 // followStore keeps n.view and n.routes current until ctx ends. Until the store
 // answers they are those of the last run, so that a restart needs no controller.
-func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
-	routesFile, viewFile := newCacheFile[topology.Routes](n, routesFileName), newCacheFile[lineage.ViewFilter](n, viewFileName)
+func (h *Host) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
+	routesFile, viewFile := newCacheFile[topology.Routes](h, routesFileName), newCacheFile[lineage.ViewFilter](h, viewFileName)
 	if routes := routesFile.load(); routes != nil {
-		n.setRoutes(routes)
+		h.setRoutes(routes)
 	}
-	n.viewFilter.file = viewFile
+	h.viewFilter.file = viewFile
 	if saved := viewFile.load(); saved != nil {
-		n.viewFilter.filter = *saved
-		n.view.Store(saved.GetView())
+		h.viewFilter.filter = *saved
+		h.view.Store(saved.GetView())
 	}
-	recoveryFile := n.loadRecovery()
+	recoveryFile := h.loadRecovery()
 	goroutines.Go(func() { recoveryFile.runWriter(ctx) })
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
 	goroutines.Go(func() {
-		n.store.WatchRoutes(ctx, n.routes.Load(), func(routes *topology.Routes) {
-			n.setRoutes(routes)
+		h.store.WatchRoutes(ctx, h.routes.Load(), func(routes *topology.Routes) {
+			h.setRoutes(routes)
 			routesFile.save(routes)
 		})
 	})
 	views := make(chan topology.ShardView)
-	goroutines.Go(func() { n.offerStoreViews(views) })
-	goroutines.Go(func() { n.watchPeerViews(ctx) })
+	goroutines.Go(func() { h.offerStoreViews(views) })
+	goroutines.Go(func() { h.watchPeerViews(ctx) })
 	goroutines.Go(func() {
 		defer close(views)
-		n.store.WatchShard(ctx, n.spec.Shard, func(view topology.ShardView) {
-			n.offerRecovery(view.SignedRecovery, "store")
-			n.evidence.setRecord(view.Record)
-			n.notifyViewChange()
+		h.store.WatchShard(ctx, h.spec.Shard, func(view topology.ShardView) {
+			h.offerRecovery(view.SignedRecovery, "store")
+			h.evidence.setRecord(view.Record)
+			h.notifyViewChange()
 			views <- view
 		})
 	})
 }
 
 // offerStoreViews offers the latest of views until the node has adopted its store, and returns once views is closed.
-func (n *node) offerStoreViews(views <-chan topology.ShardView) {
+func (h *Host) offerStoreViews(views <-chan topology.ShardView) {
 	var view topology.ShardView
 	var retry <-chan time.Time
 	for {
@@ -111,34 +111,34 @@ func (n *node) offerStoreViews(views <-chan topology.ShardView) {
 			view = next
 		case <-retry:
 		}
-		if retry = nil; !n.offerView(func(filter *lineage.ViewFilter) bool { return filter.OfferStoreView(view, n.directory.State()) }) {
+		if retry = nil; !h.offerView(func(filter *lineage.ViewFilter) bool { return filter.OfferStoreView(view, h.directory.State()) }) {
 			retry = time.After(adoptionCheckInterval)
 		}
 	}
 }
 
-func (n *node) setRoutes(routes *topology.Routes) {
-	if n.routes.Swap(routes) == nil {
-		close(n.routesKnown)
+func (h *Host) setRoutes(routes *topology.Routes) {
+	if h.routes.Swap(routes) == nil {
+		close(h.routesKnown)
 	}
-	n.notifyViewChange()
+	h.notifyViewChange()
 }
 
-func (n *node) notifyViewChange() {
-	if i := n.instance.Load(); i != nil {
-		i.viewChanged.Notify()
+func (h *Host) notifyViewChange() {
+	if r := h.runtime.Load(); r != nil {
+		r.viewChanged.Notify()
 	}
 }
 
 // listPeers returns the members of view as the transport needs them. Those in
 // memberIDs, the log's membership, may vote even if the record lags behind it.
-func (n *node) listPeers(view *topology.ShardView, memberIDs []string) map[string]peer.Peer {
+func (h *Host) listPeers(view *topology.ShardView, memberIDs []string) map[string]peer.Peer {
 	peers := make(map[string]peer.Peer, len(view.Nodes))
 	for id, spec := range view.Nodes {
 		peers[id] = peer.Peer{
 			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region, Admission: view.GetAdmission(id),
 			MayVote: metadata.MayVote(spec, view.Record) || slices.Contains(memberIDs, id),
-			IsWarm:  spec.Role == shard.RoleVoter && view.Nodes[n.NodeID].Role == shard.RoleVoter,
+			IsWarm:  spec.Role == shard.RoleVoter && view.Nodes[h.NodeID].Role == shard.RoleVoter,
 		}
 	}
 	return peers

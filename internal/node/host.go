@@ -1,8 +1,8 @@
 // Package node runs one replica of one shard: it wires the protocol to the
 // log, the storage engine, the store and the node's three listeners.
 //
-// A node lives as long as its process. Its instance, which holds everything
-// that depends on the contents of the data directory, is replaced when those
+// A Host lives as long as its process. It owns a ReplicaRuntime, which holds everything
+// that depends on the contents of the data directory, and is replaced when those
 // contents are: after a snapshot, or on finding them corrupt.
 package node
 
@@ -48,7 +48,8 @@ type Options struct {
 	HasOwnMemoryLimit bool
 }
 
-type node struct {
+// Host holds what outlasts a replica: the store connection, the routes, the budgets and the admin listener.
+type Host struct {
 	Options
 	spec      config.Node
 	startedAt time.Time
@@ -57,14 +58,14 @@ type node struct {
 	store     *metadata.Store
 	records   recordStore
 	limiter   *rate.Limiter
-	// hostMark is nil if the machine cannot keep one. The instance's mutex guards it.
+	// hostMark is nil if the machine cannot keep one. The runtime's mutex guards it.
 	hostMark *hostmark.File
 
 	shardClock *shardclock.Clock
 
-	instance atomic.Pointer[instance] // the latest, possibly stopped
-	view     atomic.Pointer[topology.ShardView]
-	routes   *discovery.Table
+	runtime atomic.Pointer[ReplicaRuntime] // the latest, possibly stopped
+	view    atomic.Pointer[topology.ShardView]
+	routes  *discovery.Table
 	// viewFilter decides which of the store's views become view.
 	viewFilter viewFilter
 	syncStall  syncStall
@@ -89,7 +90,7 @@ type node struct {
 	diskMetrics diskMetrics
 
 	outdatedReader outdatedReader
-	// ownsIncarnation is that of protocol.Options, for the next instance.
+	// ownsIncarnation is that of protocol.Options, for the next runtime.
 	ownsIncarnation bool
 }
 
@@ -100,39 +101,39 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	n := &node{
+	h := &Host{
 		Options:     options,
 		spec:        spec,
 		startedAt:   time.Now(),
 		routesKnown: make(chan struct{}),
 		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
-	n.metrics = newMetrics(n)
-	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
-	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
-	if err := n.openDirectory(spec.DataDirectory); err != nil {
+	h.metrics = newMetrics(h)
+	h.diskMetrics = newDiskMetrics(h.metrics.registry, &h.diskReport)
+	h.routes = discovery.NewTable(h.Cluster.ID, spec.Shard, h.queryRoute)
+	if err := h.openDirectory(spec.DataDirectory); err != nil {
 		return err
 	}
-	n.openHostMark()
-	defer n.closeHostMark()
-	n.shardClock = n.loadShardClock()
-	return errors.Join(n.serve(ctx), n.directory.Close())
+	h.openHostMark()
+	defer h.closeHostMark()
+	h.shardClock = h.loadShardClock()
+	return errors.Join(h.serve(ctx), h.directory.Close())
 }
 
-func (n *node) serve(ctx context.Context) (err error) {
+func (h *Host) serve(ctx context.Context) (err error) {
 	// The store and the admin API outlast ctx, because the switchover needs them.
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	n.store, err = metadata.Connect(background, metadata.Options{
-		Endpoints: n.Cluster.ListStoreAddresses(), Dial: n.Network.DialWithoutTLS, TLS: n.Network.NewClientTLS(n.Cluster.ListStoreIdentities()...),
-		ClusterID: n.Cluster.ID, Logger: n.Logger,
+	h.store, err = metadata.Connect(background, metadata.Options{
+		Endpoints: h.Cluster.ListStoreAddresses(), Dial: h.Network.DialWithoutTLS, TLS: h.Network.NewClientTLS(h.Cluster.ListStoreIdentities()...),
+		ClusterID: h.Cluster.ID, Logger: h.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = n.store.Close() }()
-	n.records = n.store
-	listener, err := n.Network.ListenAdmin(n.spec.Admin.Listen)
+	defer func() { _ = h.store.Close() }()
+	h.records = h.store
+	listener, err := h.Network.ListenAdmin(h.spec.Admin.Listen)
 	if err != nil {
 		return fmt.Errorf("listen for admin requests: %w", err)
 	}
@@ -140,26 +141,26 @@ func (n *node) serve(ctx context.Context) (err error) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	n.Network.ExpectServers(n.findServers)
-	n.followStore(background, &goroutines)
-	goroutines.Go(func() { n.serveAdmin(background, listener) })
-	goroutines.Go(func() { n.trackBackupProgress(background) })
-	goroutines.Go(func() { n.synchronizeShardClock(background) })
-	goroutines.Go(func() { n.routes.Run(background) })
-	goroutines.Go(func() { n.watchContact(background) })
-	return n.runInstances(ctx)
+	h.Network.ExpectServers(h.findServers)
+	h.followStore(background, &goroutines)
+	goroutines.Go(func() { h.serveAdmin(background, listener) })
+	goroutines.Go(func() { h.trackBackupProgress(background) })
+	goroutines.Go(func() { h.synchronizeShardClock(background) })
+	goroutines.Go(func() { h.routes.Run(background) })
+	goroutines.Go(func() { h.watchContact(background) })
+	return h.runRuntimes(ctx)
 }
 
-func (n *node) runInstances(ctx context.Context) error {
+func (h *Host) runRuntimes(ctx context.Context) error {
 	for ctx.Err() == nil {
-		run := n.runInstance
-		if n.directory.IsStorageRemoved() {
-			run = n.rebuilder.ReinstallStorage
+		run := h.runRuntime
+		if h.directory.IsStorageRemoved() {
+			run = h.rebuilder.ReinstallStorage
 		}
 		err := run(ctx)
 		if restart := lifecycle.FindRestart(err); restart != nil {
-			n.Logger.Info("restarting the replica", "reason", restart.Reason)
-			n.ownsIncarnation, err = restart.KeepsIncarnation, restart.Change(n.directory)
+			h.Logger.Info("restarting the replica", "reason", restart.Reason)
+			h.ownsIncarnation, err = restart.KeepsIncarnation, restart.Change(h.directory)
 		}
 		if err != nil {
 			return err

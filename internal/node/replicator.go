@@ -1,0 +1,45 @@
+package node
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// Propose implements executor.Replicator.
+func (r *ReplicaRuntime) Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error {
+	r.host.startShardClock(r.engine, true) // The time of a new record must not start it.
+	return r.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count, Time: r.host.shardClock.Now().Latest}, first, payload)
+}
+
+// ProposeChecksum implements executor.Replicator.
+func (r *ReplicaRuntime) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error {
+	return r.propose(frame.Header{Kind: frame.KindChecksum, Epoch: epoch, Count: 1, Time: time.Now()}, first, nil)
+}
+
+// ProposeControlFrame implements executor.Replicator.
+func (r *ReplicaRuntime) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error {
+	err := shard.ErrNotPrimary
+	r.step(func(replica *protocol.Replica) { err = replica.ProposeControlFrame(epoch, first) })
+	return err
+}
+
+func (r *ReplicaRuntime) propose(header frame.Header, first gtid.Sequence, payload []byte) error {
+	err := shard.ErrNotPrimary
+	// Copying and hashing megabytes within a step would delay heartbeats.
+	if last := r.log.Last(); last.Sequence+1 == first && last.Epoch == header.Epoch {
+		proposed := frame.Build(last, header, payload)
+		r.step(func(replica *protocol.Replica) { err = replica.Propose(proposed) })
+	}
+	return err
+}
+
+// RequestConfirmation implements executor.Replicator.
+func (r *ReplicaRuntime) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error) {
+	err = shard.ErrNotPrimary
+	r.step(func(replica *protocol.Replica) { round, err = replica.RequestConfirmation(epoch) })
+	return round, err
+}
