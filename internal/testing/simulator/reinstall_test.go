@@ -12,18 +12,23 @@ import (
 	"example.com/cascade/internal/replication/rebuild"
 )
 
-// startWithRefill starts a stopped node that first replaces its log and its storage with a snapshot of donor.
-func (n *node) startWithRefill(donor *node) {
+// startWithReinstallation starts a stopped node that first replaces its log and its storage with a snapshot of donor.
+func (n *node) startWithReinstallation(donor *node) {
 	snapshot := donor.process.storage.applied
+	source := rebuild.Donor{State: donor.process.directory.State(), Log: donor.process.log, Applied: snapshot.History.Last()}
 	n.isDead, n.isPoweredOff = false, false
 	n.process = startProcess(n, &lifecycle.RestartError{Change: func(directory *datadir.Directory) error {
+		// The donor is taken for one that no primary has verified since its start.
+		if err := rebuild.ValidateForReinstall(snapshot, directory); err != nil || !source.MayServe(rebuild.ReadKeptLog(directory)) {
+			n.failf("T4", "node=%s gets no snapshot of donor=%s: %v", n.id, donor.id, err)
+		}
 		staging := datadir.Layout{FS: n.disk, Path: directory.StagingPath()}
 		return errors.Join(writeStorage(n.disk, staging.StoragePath(), snapshot), wal.Create(n.disk, staging.LogPath(), snapshot),
 			rebuild.InstallSnapshot(directory, nil))
 	}})
 }
 
-func TestRefillHidesNoRollback(t *testing.T) {
+func TestReinstallationHidesNoRollback(t *testing.T) {
 	for name, isRolledBack := range map[string]bool{"intact": false, "rolled_back": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -36,9 +41,9 @@ func TestRefillHidesNoRollback(t *testing.T) {
 				if isRolledBack {
 					voter.disk.replaceContents(voter.image.root)
 					voter.destroyIncarnation()
-					s.interruptAtEvent(shard.EventNewIncarnation, func() { voter.startWithRefill(donor) }, func(*node) { s.primary.restorePower() })
+					s.interruptAtEvent(shard.EventNewIncarnation, func() { voter.startWithReinstallation(donor) }, func(*node) { s.primary.restorePower() })
 				} else {
-					voter.startWithRefill(donor)
+					voter.startWithReinstallation(donor)
 				}
 				s.expectWriteWithin(30 * time.Second)
 			}, useThreeVoters)
