@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
@@ -36,11 +38,15 @@ func returnHomeRegion(t *testing.T, isRemoved bool) {
 	d.createKey(t, "before")
 	d.waitUntilHealthy(t)
 	d.run(t, "verify", "all 5 replicas match")
-	d.killMatching(t, "home")
-	for _, id := range d.listMatching([]string{"east"}) { // A kill would lose what a reader has not synced yet.
-		requireNoError(t, d.processes[id].Process.Signal(syscall.SIGTERM))
-		_ = d.processes[id].Wait()
+	for _, reader := range d.cluster.Nodes[3:] { // A forced failover keeps only what a survivor has written.
+		waitUntil(t, reader.ID+" has written its log", func() bool {
+			var status nodeapi.NodeStatus
+			requireNoError(t, json.Unmarshal([]byte(d.readURL(t, reader.Admin.Address+"/v1/status")), &status))
+			log, err := wal.OpenReadOnly(wal.Options{FS: vfs.Default, Directory: filepath.Join(reader.DataDirectory, "log")})
+			return err == nil && log.Last().Sequence >= status.History.Last().Sequence
+		})
 	}
+	d.killMatching(t, "")
 	oldPath := filepath.Join(d.directory, "old.yaml")
 	contents, err := os.ReadFile(d.getConfigPath())
 	requireNoError(t, err)
