@@ -71,7 +71,7 @@ func TestVoterWithDamagedFrameElectsNoLogThatLacksIt(t *testing.T) {
 		damaged, lagging := s.others[0], s.others[1]
 		s.waitUntilIdle(s.primary)
 		lagging.powerOffIndefinitely()
-		s.losePrimaryAfterLastWrite()
+		s.losePrimaryAfterLastWrite(getSyncedCommit)
 		s.damageLastFrame(damaged)
 		lagging.restorePower()
 		for range 2 { // The second start finds no damage any more.

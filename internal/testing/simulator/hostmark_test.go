@@ -75,11 +75,11 @@ func TestHostMarkOfOtherDiskIsIgnored(t *testing.T) {
 
 // No mark exceeds the old disk, but the relays and readers have the write that it lacks.
 func TestRolledBackVoterElectsNoLogThatReplicaExceeds(t *testing.T) {
-	testRollbackBesideReplicas(t, 0, func(*node) {})
+	testRollbackBesideReplicas(t, getKnownCommit, 0, func(*node) {})
 }
 
 func TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds(t *testing.T) {
-	testRollbackBesideReplicas(t, 0, func(replica *node) {
+	testRollbackBesideReplicas(t, getKnownCommit, 0, func(replica *node) {
 		replica.kill()
 		replica.eraseSealedCommit()
 		replica.start()
@@ -87,7 +87,7 @@ func TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds(t *testing.T) {
 }
 
 func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
-	testRollbackBesideReplicas(t, 1500*time.Millisecond, func(replica *node) {
+	testRollbackBesideReplicas(t, getKnownCommit, 1500*time.Millisecond, func(replica *node) {
 		replica.losePower(0)
 		replica.eraseSealedCommit()
 	})
@@ -95,7 +95,7 @@ func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
 
 // The replicas lose power before the periodic save, so only their seals have the commit.
 func TestRollbackIsNoticedBesideRebootedReplicas(t *testing.T) {
-	testRollbackBesideReplicas(t, 0, func(replica *node) { replica.losePower(0) })
+	testRollbackBesideReplicas(t, getSyncedCommit, 0, func(replica *node) { replica.losePower(0) })
 }
 
 // The reader has applied and sealed frames that no voter has, and the election needs every running voter.
@@ -116,14 +116,24 @@ func TestErrantReplicaBlocksNoElectionOfRestartedVoters(t *testing.T) {
 	})
 }
 
-// losePrimaryAfterLastWrite powers the primary off as soon as every running node has synced one more write, and knows that it is committed.
-func (s *scenario) losePrimaryAfterLastWrite() {
+// getProgressEnd selects how far a node must be with a write.
+type getProgressEnd func(shard.Progress) gtid.Sequence
+
+// getKnownCommit includes frames that a relay or reader has only in memory.
+func getKnownCommit(progress shard.Progress) gtid.Sequence { return progress.Commit }
+
+func getSyncedCommit(progress shard.Progress) gtid.Sequence {
+	return min(progress.Commit, progress.Synced)
+}
+
+// losePrimaryAfterLastWrite powers the primary off as soon as getEnd has reached one more write on every running node.
+func (s *scenario) losePrimaryAfterLastWrite(getEnd getProgressEnd) {
 	s.clients.isStopped = true
 	s.extendLog(s.primary, 1)
 	last := s.primary.process.log.Last().Sequence
 	s.waitUntil("every running node has the write", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool {
-			return n.process != nil && min(n.process.progress.Commit, n.process.progress.Synced) < last
+			return n.process != nil && getEnd(n.process.progress) < last
 		})
 	})
 	s.primary.powerOffIndefinitely()
@@ -132,14 +142,14 @@ func (s *scenario) losePrimaryAfterLastWrite() {
 }
 
 // testRollbackBesideReplicas calls restartReplica for each relay and reader once the voters have been down for restartDelay.
-func testRollbackBesideReplicas(t *testing.T, restartDelay time.Duration, restartReplica func(*node)) {
+func testRollbackBesideReplicas(t *testing.T, getEnd getProgressEnd, restartDelay time.Duration, restartReplica func(*node)) {
 	runScenario(t, func(s *scenario) {
 		rolledBack, holder, lagging := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
 		for _, n := range lagging {
 			n.powerOffIndefinitely()
 		}
 		s.captureImage(rolledBack)
-		s.losePrimaryAfterLastWrite()
+		s.losePrimaryAfterLastWrite(getEnd)
 		holder.powerOffIndefinitely()
 		if restartDelay > 0 {
 			rolledBack.pause(forever)
@@ -171,7 +181,7 @@ func TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds(t *testing.T
 		s.runFor(time.Second)
 		lagging.powerOffIndefinitely()
 		s.captureImage(rolledBack)
-		s.losePrimaryAfterLastWrite()
+		s.losePrimaryAfterLastWrite(getKnownCommit)
 		for _, n := range drained {
 			n.kill()
 			n.start()
