@@ -20,23 +20,35 @@ var (
 	roundCount = flag.Int("round-count", 20, "rounds of faults in TestRandomFaults")
 )
 
-func TestRandomFaultsUnderMajority(t *testing.T) { runRandomFaults(t, 0, durability.Majority, 100) }
+func TestRandomFaultsUnderMajority(t *testing.T) {
+	runRandomFaults(t, 0, durability.Majority, 100, config.RoleReadWrite)
+}
 
-func TestRandomFaultsUnderCrossZone(t *testing.T) { runRandomFaults(t, 1, durability.CrossZone, 100) }
+func TestRandomFaultsUnderCrossZone(t *testing.T) {
+	runRandomFaults(t, 1, durability.CrossZone, 100, config.RoleReadWrite)
+}
 
-func TestRandomFaultsUnderAll(t *testing.T) { runRandomFaults(t, 2, durability.All, 100) }
+func TestRandomFaultsUnderAll(t *testing.T) {
+	runRandomFaults(t, 2, durability.All, 100, config.RoleReadWrite)
+}
 
 // The log covers about two seconds, so a fault often ends in a snapshot.
-func TestRandomFaultsWithSnapshots(t *testing.T) { runRandomFaults(t, 3, durability.Majority, 4000) }
+func TestRandomFaultsWithSnapshots(t *testing.T) {
+	runRandomFaults(t, 3, durability.Majority, 4000, config.RoleReadWrite)
+}
+
+func TestRandomFaultsUnderPaymentsRole(t *testing.T) {
+	runRandomFaults(t, 4, durability.Majority, 100, config.RolePayments)
+}
 
 // runRandomFaults overlaps up to three faults in each round. Between rounds it
 // waits only for one write, so faults also hit nodes that are still recovering.
-func runRandomFaults(t *testing.T, randomStream uint64, rule durability.Rule, memoSize int) {
+func runRandomFaults(t *testing.T, randomStream uint64, rule durability.Rule, memoSize int, role config.AccountRole) {
 	options := configureCluster(func(cluster *config.Cluster) {
 		cluster.Rule = rule
 		shortenLog(cluster)
 	})
-	options.Seed, options.MemoSize = *seed, memoSize
+	options.Seed, options.MemoSize, options.Cluster.Role = *seed, memoSize, role
 	r := faulttest.Start(t, options)
 	r.Limits.MaxReparentGap = 0 // Other faults overlap the re-parents.
 	random := rand.New(rand.NewPCG(*seed, randomStream))

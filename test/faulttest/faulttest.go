@@ -34,6 +34,7 @@ const (
 
 // Options configures Start. The zero value gives the small topology with default settings.
 type Options struct {
+	// Cluster.Role defaults to config.RoleReadWrite, under which the recorder sends ATOMIC, MULTI, WATCH and plain writes.
 	Cluster devcluster.Options
 	// Rate, MemoSize and Seed are those of history.Options.
 	Rate, MemoSize int
@@ -65,6 +66,7 @@ func Start(t *testing.T, options Options) *Run {
 		t.Parallel()
 	}
 	r := &Run{t: t, Limits: checker.DefaultLimits}
+	options.Cluster.Role = cmp.Or(options.Cluster.Role, config.RoleReadWrite)
 	options.Cluster.Binary = devtest.BuildBinary(t)
 	options.Cluster.Cores = reserveCores(t, cmp.Or(options.CoreCount, defaultCoreCount))
 	r.Cluster = devtest.Start(t, options.Cluster)
