@@ -77,3 +77,29 @@ A third model that wrote none of them read these commits whole. It undid none. W
 Reading the changes to the product found one wrong answer. A transaction of payments that had executed before its shard had sessions was numbered at its retry.
 Storing the number needs space, so a full disk refused it, and 40dd577 had made that refusal certain. `TestTransactionFromBeforeActivationIsNotRefusedByFullDisk` failed before the fix.
 The manual also promised a fence for forwarding nodes, whose clients never send a later write through them.
+
+## Since 9663aa7
+
+A model that wrote none of these changes read every change to `test/`, the checker, the simulator and `.ci`, and the names of all deleted tests.
+Of the other packages' tests it read only those of a known issue, and some deleted ones. It ran the tests that it repaired, and eight mutants.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every test on `faulttest` | The new default role took `WATCH`, a writing `MULTI` and plain writes out of the recorded load. Only tests with an explicit role kept them, and no random run. | **Undone.** The tests use `read_write`, whose load has both forms. `TestRandomFaultsUnderPaymentsRole` is new. |
+| deployment `TestReturningHomeRegionDoesNotElect` | Stopped the readers cleanly, because a kill had lost an unwritten frame | **Repaired.** It waits until their logs have the write, and kills them. |
+| Four simulator tests of a rollback beside replicas | Waited for every replica's sync, in place of 50 ms | **Repaired.** They wait only until the replicas know the commit. The 50 ms were wrong: on 9663aa7 they fail with seed 15. With the same timing, seed 14 now commits a frame that no replica gets. |
+| `TestRollbackIsNoticedBesideRebootedReplicas` | The expected failure passes with the same wait for the sync | **Kept, but it proves less than its old scenario,** which still loses the write with seed 0: the replicas have frame 44, have synced at most 32, and lose power. The window fell from 1 s to the 100 ms of their lazy sync. No running node then has the write, which is the stated limit. The guarantees had omitted the window. |
+| Tests of the guesses about libraries, and of format versions below 4 | Deleted with their code. Rolling upgrades start from 0.4.0 only. | Kept. `contract_test.go` runs the scenarios with real libraries, and stopped clusters and backups of every release still open. The manual had omitted that a `WATCH` under `read_write` can be lost or falsely succeed. |
+| Checker, gateway errors | Exempts refusals of `issued_at_ms`, and of a form during an upgrade | Kept. The first was exempt as `EXPIRED`, and the second needs a run that began below version 5. Both must have no effect. Nothing checks that the first is justified. |
+| ledger `runScript` | Accepts "the key exists" for `OK` | Kept. That applies only to the repetition of a line that got `UNCERTAIN`. |
+| upgrade, repeated payments | Accepts a replaced token | Kept. Only a token of a shared epoch may change, and the record must have the original GTID. |
+| Example service | Two crash points, for five | Kept. A payment now has three writes. |
+| Simulator, operations | Runs the product's stage runner, and confirms nine in ten refused recoveries | Stricter. Without a confirmation, the replaced voters may now answer nothing, whatever the plan says. |
+| Simulator, clones | A clone's events and reads are not checked; a moved disk keeps its vote | Kept. A clone is in no route, its acknowledgements count for no member, and a copy of the files still costs the vote. |
+| `TestSchedulingDelayDeposesNoPrimary`, and the test of a contended primary | Deleted; now every voter is contended | Kept. The requirement changed: healthy successors replace a silent primary at once. |
+| `TestLateMarkStoreIsAskedBeforeElection`; the mutant of the known commit | The mark store is silent, not off; the mutant names another test | Kept. Both mutants fail. The second passes its former test, whose voters now copy from a live replica first. |
+| operations `readLocally` | A closed connection counts as a refusal | Kept. The lost value still fails, and the last read must return nil. |
+| Forced failovers | Pass `--confirm-stopped` | Kept. `revocation_test.go` tests the refusal without it. |
+
+No mutant was deleted or marked redundant. Each row that left the known issues has a passing test, concerns deleted code, or is a stated limit.
+One fixed row, the late switchover, was still listed. Three rows have no test: memory beyond the budget, gaps on a shared disk, and failures beside large writes.
