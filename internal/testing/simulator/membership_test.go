@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -70,4 +71,17 @@ func TestStallOfAllVotersDuringElectionDelaysNoLaterFailover(t *testing.T) {
 		s.getPrimary().powerOffIndefinitely()
 		s.expectWriteWithin(100 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
+}
+
+// Under cross_zone one follower satisfies the rule, but the other three voters have not seen the epoch's first frame.
+func TestFirstFrameAwaitsQuorumOfPreviousElectors(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		var epoch gtid.Epoch
+		s.interruptAtEvent(shard.EventEstablished, func() { s.requestSwitchover(s.findVoterInOtherZone(s.primary).id) }, func(winner *node) {
+			epoch = winner.process.log.Last().Epoch
+			s.separate(winner, removeNodes(s.others, winner)...)
+		})
+		s.expectThroughout(time.Second, "the epoch commits nothing", func() bool { return s.checker.commitEpoch != epoch })
+		s.expectRecovery()
+	}, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
 }
