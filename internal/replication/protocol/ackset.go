@@ -38,17 +38,17 @@ func (r *Replica) getRequirements() ackset.Requirements {
 
 // chooseRule returns the planned rule, unless the log's may come from a later plan (A2).
 func (r *Replica) chooseRule() (durability.Rule, durability.PlanVersion) {
-	planned, logged := durability.PlanVersion{StoreID: r.plan.StoreID, Revision: r.plan.LayoutRevision}, r.membership.RuleSource
+	planned, logged := durability.PlanVersion{StoreID: r.store.plan.StoreID, Revision: r.store.plan.LayoutRevision}, r.membership.RuleSource
 	isCurrent := planned.Revision >= logged.Revision
 	if planned.StoreID != logged.StoreID && logged.StoreID != "" {
 		// The plan's store is the later one if the log's is the origin's, or if it has recorded this leader's own epoch.
-		hasOwnEpoch := r.leadership != nil && r.record.PrimaryEpoch == r.leadership.epoch
-		isCurrent = planned.StoreID == r.record.StoreID && (hasOwnEpoch || logged.StoreID == r.getOrigin().StoreID)
+		hasOwnEpoch := r.leadership != nil && r.store.record.PrimaryEpoch == r.leadership.epoch
+		isCurrent = planned.StoreID == r.store.record.StoreID && (hasOwnEpoch || logged.StoreID == r.getOrigin().StoreID)
 	}
 	if !isCurrent {
 		return r.membership.Current.Rule, logged
 	}
-	return cmp.Or(r.plan.Rule, r.record.Rule), planned
+	return cmp.Or(r.store.plan.Rule, r.store.record.Rule), planned
 }
 
 // changeMembership returns the membership with which this leader moves to next, a result of newConfiguration.

@@ -61,11 +61,11 @@ func (r *Replica) classifyFollowers() []ackset.Voter {
 			IsMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
 			IsCaughtUp: r.isCaughtUp(f) && r.downstreams.HasVoterStream(f.Member),
 			IsAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
-			Silence:    r.now - f.heardAt,
-			Stall:      r.now - f.syncedAt,
+			Silence:    r.clock.now - f.heardAt,
+			Stall:      r.clock.now - f.syncedAt,
 		}
 	}
-	for index, state := range l.monitor.ClassifyFollowers(r.now, r.getBlockedDuration(), health) {
+	for index, state := range l.monitor.ClassifyFollowers(r.clock.now, r.getBlockedDuration(), health) {
 		voters[index] = ackset.Voter{Member: l.followers[index].Member, State: state, IsMember: health[index].IsMember}
 	}
 	return voters

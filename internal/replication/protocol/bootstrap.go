@@ -33,24 +33,24 @@ func (r *Replica) advanceBootstrap() {
 	if !r.incarnation.IsBooted() || r.state.Errant || r.getOrigin() != nil || !r.isVoter() || r.awaitsAddress() {
 		return
 	}
-	if r.bootstrapper.introduce.tryAcquire(r.now, resendInterval) {
-		r.sendToVoters(Message{Introduction: &Introduction{Revision: r.record.Revision, Member: r.getMember()}})
+	if r.store.bootstrapper.introduce.tryAcquire(r.clock.now, resendInterval) {
+		r.sendToVoters(Message{Introduction: &Introduction{Revision: r.store.record.Revision, Member: r.getMember()}})
 	}
-	if configuration, isReady := r.chooseOrigin(); isReady && r.bootstrapper.swap.tryAcquire(r.now, StoreTimeout) {
-		r.effects.SwapShard(r.record.SetOrigin(configuration))
+	if configuration, isReady := r.chooseOrigin(); isReady && r.store.bootstrapper.swap.tryAcquire(r.clock.now, StoreTimeout) {
+		r.effects.SwapShard(r.store.record.SetOrigin(configuration))
 	}
 }
 
 // chooseOrigin returns the configuration by which the first election is won.
 func (r *Replica) chooseOrigin() (configuration durability.Configuration, isReady bool) {
-	introduced := r.bootstrapper.listMembers(r.record.Revision)
-	if r.record.PrimaryEpoch > 0 {
-		return election.ChooseOrigin(r.record, introduced)
+	introduced := r.store.bootstrapper.listMembers(r.store.record.Revision)
+	if r.store.record.PrimaryEpoch > 0 {
+		return election.ChooseOrigin(r.store.record, introduced)
 	}
 	configuration = r.newConfiguration(r.options.ID, introduced)
 	// Voters that hold an earlier history never introduce themselves to a new record (S4).
 	isMajority := 2*len(introduced) > len(r.listVoters())
-	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.now-r.incarnation.GetBootTime() >= firstElectionWait)
+	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.clock.now-r.incarnation.GetBootTime() >= firstElectionWait)
 	configuration.Primary = ""
 	return configuration, isReady
 }

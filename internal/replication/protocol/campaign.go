@@ -37,20 +37,20 @@ func (r *Replica) handleVote(from string, vote Vote) {
 
 func (r *Replica) advanceCampaign() {
 	if r.elector.GetCampaign() != nil {
-		r.applyElection(r.elector.AdvanceCampaign(r.getElectionView(), r.copy != nil))
+		r.applyElection(r.elector.AdvanceCampaign(r.getElectionView(), r.logTasks.copy != nil))
 	}
 	c := r.elector.GetCampaign()
 	if c == nil {
 		return
 	}
-	if r.copy == nil {
+	if r.logTasks.copy == nil {
 		chosen, found := r.chooseLog(c)
 		if !found {
 			return
 		}
 		r.report(shard.EventRevoked, c.Request.Epoch, "primary=%s by %v source=%s last=%s",
 			r.leader.id, durability.ListIDs(c.Votes.ListMembers()), chosen.Member.ID, chosen.Log.Position())
-		if r.startCopy(chosen.Member.ID, chosen.Log); r.copy == nil {
+		if r.startCopy(chosen.Member.ID, chosen.Log); r.logTasks.copy == nil {
 			return
 		}
 		r.copyFrames(c.Frames[chosen.Member.ID])
@@ -63,7 +63,7 @@ func (r *Replica) advanceCampaign() {
 // chooseLog returns the log to lead with, once the votes win and could satisfy the rule (E7).
 func (r *Replica) chooseLog(c *election.Campaign) (election.Ballot, bool) {
 	voters := c.Votes.ListMembers()
-	best, verdict := c.ChooseLog(r.now, r.getMember(), r.isViable(r.newConfiguration(r.options.ID, voters)), len(r.listMissingMembers(voters)) == 0)
+	best, verdict := c.ChooseLog(r.clock.now, r.getMember(), r.isViable(r.newConfiguration(r.options.ID, voters)), len(r.listMissingMembers(voters)) == 0)
 	if verdict == election.VerdictNeedsComparison {
 		r.requestLogComparison(c, best)
 	}

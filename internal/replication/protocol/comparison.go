@@ -24,8 +24,8 @@ func (r *Replica) finishLogComparison(c *election.Campaign, owner string, report
 }
 
 func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
-	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
-		r.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
+	if query.Epoch == r.state.PromisedEpoch && r.logTasks.truncation == nil && !r.logTasks.isComparingLog {
+		r.logTasks.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
 		query.verifiedSequence = r.incarnation.GetVerifiedSequence(r.getIncarnationView())
 		query.isChosenByRecovery = r.log.Last().Epoch.Generation() < r.getOrigin().Epoch.Generation()
 		r.effects.CompareLog(candidate, query)
@@ -35,7 +35,7 @@ func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
 // HandleLogCompared takes the result of CompareLog. While the promise is the
 // query's, only a winner of that epoch, which needs no report, can have changed the log.
 func (r *Replica) HandleLogCompared(candidate string, report LogReport) {
-	if r.isComparingLog = false; report.Epoch == r.state.PromisedEpoch {
+	if r.logTasks.isComparingLog = false; report.Epoch == r.state.PromisedEpoch {
 		r.send(candidate, Message{LogReport: &report})
 	}
 	r.advance()

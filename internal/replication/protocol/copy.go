@@ -17,7 +17,7 @@ type logCopy struct {
 
 // startCopy discards what the chosen log lacks, or abandons the candidacy.
 func (r *Replica) startCopy(source string, chosen gtid.Checkpoint) {
-	r.copy = &logCopy{source, chosen}
+	r.logTasks.copy = &logCopy{source, chosen}
 	r.upstream.CloseAllStreams()
 	r.upstream.RetryNow()
 	if !r.discardSuffix(r.state.PromisedEpoch, chosen.History) {
@@ -29,7 +29,7 @@ func (r *Replica) startCopy(source string, chosen gtid.Checkpoint) {
 func (r *Replica) copyFrames(frames []frame.Frame) {
 	for _, encoded := range frames {
 		f, err := frame.Parse(encoded)
-		if err == nil && r.truncation == nil && f.Previous() == r.log.Last() && r.copy.chosen.History.MayContain(f.Position().GTID) {
+		if err == nil && r.logTasks.truncation == nil && f.Previous() == r.log.Last() && r.logTasks.copy.chosen.History.MayContain(f.Position().GTID) {
 			r.appendFrame(f)
 		}
 	}
@@ -38,16 +38,16 @@ func (r *Replica) copyFrames(frames []frame.Frame) {
 // advanceCopy fetches what the log lacks. Once the log matches the chosen one
 // exactly, it ends the copy and returns true.
 func (r *Replica) advanceCopy() bool {
-	switch last, chosen := r.log.Last(), r.copy.chosen.Position(); {
-	case r.truncation != nil:
+	switch last, chosen := r.log.Last(), r.logTasks.copy.chosen.Position(); {
+	case r.logTasks.truncation != nil:
 	case last == chosen:
 		r.upstream.CloseAllStreams()
-		r.copy = nil
+		r.logTasks.copy = nil
 		return true
 	case last.Sequence >= chosen.Sequence:
 		r.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
 	default:
-		r.upstream.Follow(r.now, tree.Source{Parent: r.copy.source, Mode: tree.ModeCopy, Epoch: r.state.PromisedEpoch})
+		r.upstream.Follow(r.clock.now, tree.Source{Parent: r.logTasks.copy.source, Mode: tree.ModeCopy, Epoch: r.state.PromisedEpoch})
 	}
 	return false
 }

@@ -41,16 +41,16 @@ func (r *Replica) HandleAck(id tree.DownstreamID, ack tree.Ack) {
 		return
 	}
 	if r.downstreams.HandleAck(id, ack); voter != nil {
-		r.leadership.followers.find(voter.Child).recordAck(ack, voter.Predecessors, r.now)
+		r.leadership.followers.find(voter.Child).recordAck(ack, voter.Predecessors, r.clock.now)
 		r.advance()
 	}
 }
 
 func (r *Replica) advanceDownstreams() {
 	view := tree.DownstreamView{
-		Peers: r.plan.Peers, PromisedEpoch: r.state.PromisedEpoch, Commit: r.commit,
+		Peers: r.store.plan.Peers, PromisedEpoch: r.state.PromisedEpoch, Commit: r.commit,
 		IsActive: r.isActive(), IsVerified: r.verification.IsVerified(), IsErrant: r.state.Errant, NeedsSnapshot: r.needsSnapshot(),
-		IsTruncating: r.truncation != nil, IsCandidate: r.isCampaigning(r.state.PromisedEpoch), IsFollowingLeader: r.upstream.IsFollowingLeader(),
+		IsTruncating: r.logTasks.truncation != nil, IsCandidate: r.isCampaigning(r.state.PromisedEpoch), IsFollowingLeader: r.upstream.IsFollowingLeader(),
 	}
 	l := r.leadership
 	if l != nil {
@@ -59,11 +59,11 @@ func (r *Replica) advanceDownstreams() {
 			Round: l.round, ConfirmedRound: l.confirmedRound, Membership: r.membership,
 			IsRecentFollower: func(id string) bool {
 				f := l.followers.findNode(id)
-				return f != nil && f.isReachable(r.now, ackset.RemovalTimeout)
+				return f != nil && f.isReachable(r.clock.now, ackset.RemovalTimeout)
 			},
 		}
 	}
-	admissions := r.downstreams.Review(r.now, &view)
+	admissions := r.downstreams.Review(r.clock.now, &view)
 	if admissions.HasCopy {
 		r.verification.RecordChosen()
 	}

@@ -15,7 +15,7 @@ func (r *Replica) awaitsAddress() bool { return !r.incarnation.HasAddress() && r
 
 // advanceAddressProbe asks the other voters for a message. Every node answers one that has no origin (E13).
 func (r *Replica) advanceAddressProbe() {
-	if !r.awaitsAddress() || !r.incarnation.TryProbeAddress(r.now) {
+	if !r.awaitsAddress() || !r.incarnation.TryProbeAddress(r.clock.now) {
 		return
 	}
 	for _, id := range r.listVoters() {

@@ -14,11 +14,11 @@ import (
 func (r *Replica) getElectionView() *election.View {
 	v := &r.electionView
 	*v = election.View{
-		Queries: electionQueries{r}, Now: r.now, Self: r.self, Voter: r.getVoter(), Plan: &r.plan, Membership: r.membership,
+		Queries: electionQueries{r}, Now: r.clock.now, Self: r.store.self, Voter: r.getVoter(), Plan: &r.store.plan, Membership: r.membership,
 		PromisedEpoch: r.state.PromisedEpoch, Leader: r.leader.id, LeaderEpoch: r.leader.epoch, Commit: r.commit,
 		IsVoter: r.isVoter(), IsLeading: r.leadership != nil, IsFollowing: r.upstream.IsFollowingLeader(),
-		NeedsSnapshot: r.needsSnapshot(), IsRebuilding: r.isRebuilding, HasUnsealedStorage: r.hasUnsealedStorage(),
-		IsSuspended: r.truncation != nil || r.awaitsAddress() || r.state.IsSuperseded(),
+		NeedsSnapshot: r.needsSnapshot(), IsRebuilding: r.logTasks.isRebuilding, HasUnsealedStorage: r.hasUnsealedStorage(),
+		IsSuspended: r.logTasks.truncation != nil || r.awaitsAddress() || r.state.IsSuperseded(),
 	}
 	if origin := r.getOrigin(); origin != nil {
 		v.OriginEpoch = origin.Epoch
@@ -75,11 +75,11 @@ func (r *Replica) applyElection(actions election.Actions) {
 		r.send(message.To, wrapElectionMessage(message.Payload))
 	}
 	for _, event := range actions.Events {
-		event.Time = r.lastTick.WallTime
+		event.Time = r.clock.lastTick.WallTime
 		r.effects.Report(event)
 	}
 	if actions.EndsCopy {
-		r.copy = nil
+		r.logTasks.copy = nil
 		r.upstream.CloseCopyStreams()
 	}
 	if promise := actions.Promise; promise != nil {

@@ -34,13 +34,13 @@ func (r *Replica) loadMembership() {
 	if err != nil {
 		panic(fmt.Sprintf("read the configuration of the log at %s: %v", log.Position(), err))
 	}
-	r.membership, r.membershipEnd, r.membershipPayload = membership, log.Position().Sequence, log.Configuration
+	r.membership, r.membershipFrame.end, r.membershipFrame.payload = membership, log.Position().Sequence, log.Configuration
 	r.followLeader(membership.Current.Primary, membership.Epoch)
 }
 
 // isMembershipFinal reports whether the last change is complete and committed (E4).
 func (r *Replica) isMembershipFinal() bool {
-	return len(r.membership.Previous) == 0 && r.commit >= r.membershipEnd
+	return len(r.membership.Previous) == 0 && r.commit >= r.membershipFrame.end
 }
 
 func (r *Replica) tickElection(elapsed time.Duration) {
@@ -65,7 +65,7 @@ func (r *Replica) handleHeartbeat(heartbeat Heartbeat) {
 func (r *Replica) observeHeartbeat(state tree.ParentState) {
 	heartbeat := election.Heartbeat{RequestsFailover: state.RequestsFailover, IsCommitted: state.LeaderEpoch != 0 && state.Stamp.Epoch == state.LeaderEpoch}
 	if heartbeat.IsCommitted && !heartbeat.RequestsFailover {
-		r.primaryHeardAt = r.readClock()
+		r.clock.primaryHeardAt = r.readClock()
 	}
 	r.elector.ObserveHeartbeat(r.getElectionView(), heartbeat)
 }
@@ -74,7 +74,7 @@ func (r *Replica) observeHeartbeat(state tree.ParentState) {
 func (r *Replica) measureLags() {
 	now, last, synced := r.getExactTime(), r.log.Last().Sequence, r.log.Synced()
 	r.elector.ObserveDisk(now, last, election.DiskProgress{
-		Synced: synced, PromisedEpoch: r.savedState.PromisedEpoch, IsWriting: synced < last || !r.isPromiseSaved() || r.truncation != nil,
+		Synced: synced, PromisedEpoch: r.stateWriter.saved.PromisedEpoch, IsWriting: synced < last || !r.isPromiseSaved() || r.logTasks.truncation != nil,
 	})
 	if l := r.leadership; l != nil {
 		r.elector.ObserveQuorum(now, last, r.commit, l.round, l.confirmedRound)
@@ -102,7 +102,7 @@ func (r *Replica) readBallot(from string, ballot election.Ballot) (election.Ball
 		r.elector.ObserveEpoch(ballot.Epoch)
 	}
 	var err error
-	if ballot.Membership = r.membership; ballot.Log.Configuration != r.membershipPayload {
+	if ballot.Membership = r.membership; ballot.Log.Configuration != r.membershipFrame.payload {
 		ballot.Membership, err = r.getOrigin().GetMembership(ballot.Log)
 	}
 	isVoter := r.isPlannedVoter(from) || r.isMember(from) || slices.ContainsFunc(ballot.Membership.ListMembers(), ballot.AnswersFor)

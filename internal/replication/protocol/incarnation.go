@@ -12,7 +12,7 @@ import (
 
 func (r *Replica) getIncarnationView() incarnation.View {
 	return incarnation.View{
-		Now: r.now, State: r.state, SavedState: r.savedState, Self: r.self, Peers: r.plan.Peers,
+		Now: r.clock.now, State: r.state, SavedState: r.stateWriter.saved, Self: r.store.self, Peers: r.store.plan.Peers,
 		Membership: r.membership, IsMembershipFinal: r.isMembershipFinal(), Commit: r.commit, IsVerified: r.verification.IsVerified(),
 	}
 }
@@ -43,7 +43,7 @@ func (r *Replica) HandleBootView(stored shard.BootView) {
 	}
 	if r.applyIncarnation(r.incarnation.HandleBootView(r.getIncarnationView(), stored)); r.incarnation.HasIdentity() {
 		r.observeRecord(stored.Record)
-		r.HandleRecord(r.earlyRecord)
+		r.HandleRecord(r.store.earlyRecord)
 	}
 }
 
@@ -90,7 +90,7 @@ func (r *Replica) observeWatermarks(watermarks shard.Marks) {
 
 // saveLocalWatermark must run between reading what is durable and letting it count (E15).
 func (r *Replica) saveLocalWatermark() {
-	if watermark, isNew := r.incarnation.AdvanceLocalWatermark(&r.savedState); isNew {
+	if watermark, isNew := r.incarnation.AdvanceLocalWatermark(&r.stateWriter.saved); isNew {
 		r.effects.SaveHostMark(watermark)
 	}
 }
@@ -111,7 +111,7 @@ func (r *Replica) recordProgress() {
 	var marks shard.Marks
 	// A follower that does not count yet gets a mark once it has lasted, so that a crash loop evicts none.
 	needsMark := func(f *follower) bool {
-		return (f.synced > 0 || f.round > 0) && (r.now-f.subscribedAt >= incarnation.WatermarkInterval || slices.ContainsFunc(r.membership.ListMembers(), f.AnswersFor))
+		return (f.synced > 0 || f.round > 0) && (r.clock.now-f.subscribedAt >= incarnation.WatermarkInterval || slices.ContainsFunc(r.membership.ListMembers(), f.AnswersFor))
 	}
 	for _, member := range r.selectConfiguration(needsMark).AckSet {
 		mark := shard.Mark{Node: member.ID, Incarnation: member.Incarnation, Reached: gtid.GTID{Epoch: l.epoch}}

@@ -44,7 +44,7 @@ func (r *Replica) Propose(proposed frame.Frame) error {
 		return shard.ErrNotPrimary
 	}
 	r.appendFrame(proposed)
-	r.elector.ObserveWrite(r.now)
+	r.elector.ObserveWrite(r.clock.now)
 	r.measureLags()
 	r.publish()
 	return nil
@@ -96,7 +96,7 @@ func (r *Replica) startEpoch(first durability.Membership) {
 }
 
 func (r *Replica) appendMembership(membership durability.Membership) {
-	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.lastTick.WallTime}
+	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.clock.lastTick.WallTime}
 	r.appendFrame(frame.Build(r.log.Last(), header, membership.Encode(r.options.Identity)))
 }
 
@@ -114,12 +114,12 @@ func (r *Replica) startLeading() {
 }
 
 func (r *Replica) reportPromotion(previous string, isSwitchover bool) {
-	event := shard.Event{Time: r.lastTick.WallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch, PreviousPrimary: previous}
+	event := shard.Event{Time: r.clock.lastTick.WallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch, PreviousPrimary: previous}
 	if isSwitchover {
 		event.Kind = shard.EventSwitchover
 	}
-	if r.primaryHeardAt != 0 {
-		event.Duration = r.readClock().Subtract(r.primaryHeardAt)
+	if r.clock.primaryHeardAt != 0 {
+		event.Duration = r.readClock().Subtract(r.clock.primaryHeardAt)
 	}
 	event.Detail = fmt.Sprintf("primary=%s previous=%s ack_set=%v", r.options.ID, previous, durability.ListIDs(r.membership.Current.AckSet))
 	r.effects.Report(event)
@@ -134,7 +134,7 @@ func (r *Replica) stepDown(reason string) {
 	r.publish() // Frames that committed in this step still get their replies.
 	r.verification.RecordStepDown(r.commit)
 	r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
-	r.primaryHeardAt = r.readClock()
+	r.clock.primaryHeardAt = r.readClock()
 	r.leadership = nil
 	r.downstreams.CloseUncommitted()
 }
@@ -171,20 +171,20 @@ func (r *Replica) expectFollowers(configuration durability.Configuration) {
 }
 
 func (r *Replica) takeRoundSample() roundSample {
-	return roundSample{round: r.leadership.round, last: r.log.Last().Sequence, startedAt: r.now, clock: r.readClock()}
+	return roundSample{round: r.leadership.round, last: r.log.Last().Sequence, startedAt: r.clock.now, clock: r.readClock()}
 }
 
 // confirmRoundSample records that the committed log holds the whole history as of the sample's start (T7).
 func (r *Replica) confirmRoundSample(stampIndex uint64) {
 	l := r.leadership
-	stamp := tree.Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.lastTick.ConvertToTime(l.roundSample.clock).UnixNano()}
+	stamp := tree.Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.clock.lastTick.ConvertToTime(l.roundSample.clock).UnixNano()}
 	r.upstream.Freshness.Confirm(r.commit, l.roundSample.clock, stamp)
 	r.markCurrent()
 }
 
 func (r *Replica) tickLeadership() {
 	l := r.leadership
-	if l.heartbeat.tryAcquire(r.now, roundInterval) {
+	if l.heartbeat.tryAcquire(r.clock.now, roundInterval) {
 		l.round++
 		if l.isEpochCommitted && l.confirmedRound >= l.roundSample.round && r.commit >= l.roundSample.last {
 			r.confirmRoundSample(r.upstream.Freshness.GetStamp().Index + 1)
@@ -192,23 +192,23 @@ func (r *Replica) tickLeadership() {
 		}
 	}
 	l.followers.updateLags(r.takeRoundSample(), r.options.FailureTimeout)
-	if l.announce.tryAcquire(r.now, resendInterval) {
+	if l.announce.tryAcquire(r.clock.now, resendInterval) {
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
-			return f == nil || r.now-f.heardAt > 2*resendInterval
+			return f == nil || r.clock.now-f.heardAt > 2*resendInterval
 		})
 	}
 }
 
 func (r *Replica) isReachable(f *follower) bool {
-	return f.isReachable(r.now, r.options.FailureTimeout)
+	return f.isReachable(r.clock.now, r.options.FailureTimeout)
 }
 
-func (r *Replica) isCaughtUp(f *follower) bool { return r.isReachable(f) && f.isWithinLag(r.now) }
+func (r *Replica) isCaughtUp(f *follower) bool { return r.isReachable(f) && f.isWithinLag(r.clock.now) }
 
 // getBlockedDuration returns how long the oldest heartbeat or frame has waited.
 func (r *Replica) getBlockedDuration() time.Duration {
-	return r.now - r.leadership.roundSample.startedAt
+	return r.clock.now - r.leadership.roundSample.startedAt
 }
 
 func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }) }
@@ -218,7 +218,7 @@ func (r *Replica) announce(isSelected func(id string) bool) {
 	l := r.leadership
 	heartbeat := r.elector.GetHeartbeat()
 	announcement := Announcement{
-		Epoch: l.epoch, Record: r.record, History: r.log.History(), NeedsVoters: true,
+		Epoch: l.epoch, Record: r.store.record, History: r.log.History(), NeedsVoters: true,
 		RequestsFailover: heartbeat.RequestsFailover, Timeout: heartbeat.Timeout,
 	}
 	for _, id := range r.listVoters() {

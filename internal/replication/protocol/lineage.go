@@ -24,7 +24,7 @@ func (r *Replica) advanceLineage() {
 
 func (r *Replica) buildLineageView() lineage.View {
 	return lineage.View{
-		Now: r.now, Durable: &r.state, SelfID: r.options.ID, Peers: r.plan.Peers,
-		IsVoter: r.isVoter(), HasBeenCurrent: r.upstream.Freshness.GetCurrentAt() > r.startedAt,
+		Now: r.clock.now, Durable: &r.state, SelfID: r.options.ID, Peers: r.store.plan.Peers,
+		IsVoter: r.isVoter(), HasBeenCurrent: r.upstream.Freshness.GetCurrentAt() > r.clock.startedAt,
 	}
 }

@@ -11,7 +11,7 @@ import (
 // This file says who this node is, and who the shard's voters are.
 
 func (r *Replica) getMember() durability.Member {
-	return durability.Member{ID: r.options.ID, Incarnation: r.state.Incarnation, Zone: r.self.Zone, Region: r.self.Region}
+	return durability.Member{ID: r.options.ID, Incarnation: r.state.Incarnation, Zone: r.store.self.Zone, Region: r.store.self.Region}
 }
 
 func (r *Replica) getVoter() election.Voter {
@@ -28,12 +28,12 @@ func (r *Replica) buildBallot() election.Ballot {
 }
 
 func (r *Replica) getPenalty() election.CandidatePenalty {
-	return r.elector.GetPenalty(r.now, r.needsSnapshot(), r.commit, r.options.GetApplied())
+	return r.elector.GetPenalty(r.clock.now, r.needsSnapshot(), r.commit, r.options.GetApplied())
 }
 
 // isVoter also holds for a former voter that is still a member, by its own log or by its leader's word.
 func (r *Replica) isVoter() bool {
-	return r.self.Role == shard.RoleVoter || r.isMember(r.options.ID) || r.now < r.leader.announcedUntil
+	return r.store.self.Role == shard.RoleVoter || r.isMember(r.options.ID) || r.clock.now < r.leader.announcedUntil
 }
 
 // isMember reports whether some incarnation of node id counts in commits or elections.
@@ -49,7 +49,7 @@ func (r *Replica) listMissingMembers(present []durability.Member) []string {
 // listVoters returns the planned voters and the members, this node included.
 func (r *Replica) listVoters() []string {
 	var ids []string
-	for _, peer := range r.plan.Peers {
+	for _, peer := range r.store.plan.Peers {
 		if peer.Role == shard.RoleVoter || r.isMember(peer.ID) {
 			ids = append(ids, peer.ID)
 		}
@@ -58,11 +58,11 @@ func (r *Replica) listVoters() []string {
 }
 
 func (r *Replica) findPeer(id string) (shard.Peer, bool) {
-	index := slices.IndexFunc(r.plan.Peers, func(peer shard.Peer) bool { return peer.ID == id })
+	index := slices.IndexFunc(r.store.plan.Peers, func(peer shard.Peer) bool { return peer.ID == id })
 	if index < 0 {
 		return shard.Peer{}, false
 	}
-	return r.plan.Peers[index], true
+	return r.store.plan.Peers[index], true
 }
 
 func (r *Replica) isPlannedVoter(id string) bool {

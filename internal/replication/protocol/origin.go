@@ -16,7 +16,7 @@ func (r *Replica) getOrigin() *shard.Origin {
 // the older origin up to date, and reports whether the message is valid here (S3, E13).
 func (r *Replica) reconcileOrigin(from string, message Message) bool {
 	switch origin := message.Origin; {
-	case origin == nil || origin.Epoch < r.record.Epoch:
+	case origin == nil || origin.Epoch < r.store.record.Epoch:
 	case r.isPlannedVoter(from) || r.isMember(from):
 		if r.adoptOrigin(*origin) {
 			r.adoptStore(message.StoreID)
@@ -46,7 +46,7 @@ func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 	}
 	r.stepDown("the shard has a new origin")
 	r.raisePromise(origin.Epoch)
-	r.copy = nil
+	r.logTasks.copy = nil
 	r.forgetVerification()
 	state.Origin, r.state.Election = origin, &state
 	r.incarnation.Reset(&state)
@@ -73,6 +73,6 @@ func (r *Replica) AdoptStore(storeID string) {
 
 func (r *Replica) adoptStore(storeID string) {
 	if storeID != r.state.StoreID {
-		r.state.StoreID, r.state.StoreRevision, r.record = storeID, 0, shard.Record{}
+		r.state.StoreID, r.state.StoreRevision, r.store.record = storeID, 0, shard.Record{}
 	}
 }

@@ -7,7 +7,7 @@ import "example.com/cascade/internal/model/shard"
 // orders racing candidates. Builds before format version 4 would take it for another cluster's.
 func (r *Replica) skipSharedEpochs() {
 	origin, promised := r.getOrigin(), r.state.PromisedEpoch
-	if r.options.SkipsSharedEpochs && promised.IsShared() && r.savedState.FormatVersion >= shard.FormatVersion4 && !r.plan.FailoverPaused {
+	if r.options.SkipsSharedEpochs && promised.IsShared() && r.stateWriter.saved.FormatVersion >= shard.FormatVersion4 && !r.store.plan.FailoverPaused {
 		r.elector.ObserveEpoch(origin.Epoch.ComputeOwnEpoch(origin.StoreID + r.options.Identity))
 	}
 }

@@ -11,7 +11,7 @@ import (
 func (r *Replica) handlePreVote(from string, preVote election.PreVote) {
 	var isValid bool
 	if preVote.Ballot, isValid = r.readBallot(from, preVote.Ballot); isValid {
-		r.elector.HandlePreVote(r.now, preVote)
+		r.elector.HandlePreVote(r.clock.now, preVote)
 	}
 }
 

@@ -21,7 +21,7 @@ func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	next := r.changeMembership(r.chooseFirstConfiguration())
 	r.primary = primaryState{previous: previous, isSwitchover: r.elector.GetCampaign().TimeoutNow != nil}
-	r.elector.StartLeading(r.now)
+	r.elector.StartLeading(r.clock.now)
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)
 	r.recordProgress()
@@ -55,13 +55,13 @@ func (r *Replica) advancePrimary() {
 
 func (r *Replica) tickPrimary() {
 	l, p := r.leadership, &r.primary
-	if p.plan.tryAcquire(r.now, ackSetReviewInterval) {
+	if p.plan.tryAcquire(r.clock.now, ackSetReviewInterval) {
 		p.next = r.planChange()
 	}
 	if !l.isEpochCommitted {
 		return
 	}
-	if l.marks.tryAcquire(r.now, incarnation.WatermarkInterval) {
+	if l.marks.tryAcquire(r.clock.now, incarnation.WatermarkInterval) {
 		r.recordProgress()
 		r.effects.RaiseMarks(shard.StoredMarks{StoreID: r.state.StoreID, Marks: *r.incarnation.GetWatermarks()})
 	}
@@ -76,7 +76,7 @@ func (r *Replica) selectFollowers(isSelected func(*follower) bool) func(durabili
 }
 
 func (r *Replica) canFinalize() bool {
-	return len(r.membership.Previous) > 0 && r.commit >= r.membershipEnd
+	return len(r.membership.Previous) > 0 && r.commit >= r.membershipFrame.end
 }
 
 func (r *Replica) needsControlFrame() bool {
@@ -99,9 +99,9 @@ func (r *Replica) appendNextMembership() {
 // publishRecord tells the store what the voters have committed. Nothing waits for it.
 func (r *Replica) publishRecord() {
 	epoch, current := r.leadership.epoch, r.membership.Current
-	isOutdated := r.record.PrimaryEpoch < epoch || r.record.PrimaryEpoch == epoch && !r.record.Equal(current)
-	if isOutdated && r.record.Origin != nil && r.isMembershipFinal() && r.primary.publish.tryAcquire(r.now, StoreTimeout) {
-		record := r.record
+	isOutdated := r.store.record.PrimaryEpoch < epoch || r.store.record.PrimaryEpoch == epoch && !r.store.record.Equal(current)
+	if isOutdated && r.store.record.Origin != nil && r.isMembershipFinal() && r.primary.publish.tryAcquire(r.clock.now, StoreTimeout) {
+		record := r.store.record
 		record.Epoch, record.PrimaryEpoch, record.Configuration = epoch, epoch, current
 		r.effects.SwapShard(record)
 	}

@@ -36,7 +36,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
-	r.leader.announcedUntil = r.now + tree.ParentTimeout
+	r.leader.announcedUntil = r.clock.now + tree.ParentTimeout
 	if !r.upstream.IsFollowingLeader() || announcement.RequestsFailover {
 		r.elector.ObserveAnnouncement(r.getElectionView(), election.Heartbeat{Timeout: announcement.Timeout, RequestsFailover: announcement.RequestsFailover})
 	}
@@ -64,7 +64,7 @@ func (r *Replica) discardSuffix(epoch gtid.Epoch, history gtid.Set) bool {
 
 func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
 	own := r.log.History()
-	if r.truncation != nil || common == own.Last().Sequence {
+	if r.logTasks.truncation != nil || common == own.Last().Sequence {
 		return true
 	}
 	if own.Last().Epoch >= epoch || common < r.commit {
@@ -72,13 +72,13 @@ func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
 	}
 	r.upstream.CloseAllStreams()
 	r.downstreams.CloseUncommitted()
-	r.truncation = &truncation{sequence: common}
+	r.logTasks.truncation = &truncation{sequence: common}
 	r.state.SnapshotFrom = min(r.state.SnapshotFrom, common+1) // Otherwise the shorter log would pass for a loss (D2).
 	return true
 }
 
 func (r *Replica) advanceTruncation() {
-	if t := r.truncation; t != nil && !t.isRunning && r.isPromiseSaved() && r.savedState.SnapshotFrom == r.state.SnapshotFrom {
+	if t := r.logTasks.truncation; t != nil && !t.isRunning && r.isPromiseSaved() && r.stateWriter.saved.SnapshotFrom == r.state.SnapshotFrom {
 		if t.sequence < r.commit {
 			panic(fmt.Sprintf("truncate the log after sequence=%d, below commit=%d", t.sequence, r.commit))
 		}
@@ -90,7 +90,7 @@ func (r *Replica) advanceTruncation() {
 
 // HandleTruncated reports that TruncateLog has finished.
 func (r *Replica) HandleTruncated() {
-	r.truncation, r.fork = nil, forkSearch{}
+	r.logTasks.truncation, r.logTasks.fork = nil, forkSearch{}
 	r.loadMembership()
 	r.upstream.RetryNow()
 	r.advance()
@@ -113,8 +113,8 @@ func (r *Replica) handleConflict(request tree.Request, refusal tree.Refusal) {
 		return
 	}
 	r.raisePromise(refusal.Epoch)
-	r.fork.recordConflict(request.Parent, refusal, request.Start.Sequence, r.log.History(), r.commit)
-	r.fork.isAdmittedAsVoter = request.Mode != tree.ModeCommitted
+	r.logTasks.fork.recordConflict(request.Parent, refusal, request.Start.Sequence, r.log.History(), r.commit)
+	r.logTasks.fork.isAdmittedAsVoter = request.Mode != tree.ModeCommitted
 	// Every leader of an origin has its source's log, and may need this node in order to be confirmed.
 	precedesOrigin := last.Generation() < r.getOrigin().Epoch.Generation() && refusal.Epoch >= r.getOrigin().Epoch
 	if !r.continueForkSearch() && (refusal.IsConfirmed || precedesOrigin) {
@@ -132,14 +132,14 @@ func (r *Replica) declareErrant(request tree.Request, refusal tree.Refusal) {
 // handleForkMatch ends stream id, a step of the fork search in which the leader found no conflict.
 func (r *Replica) handleForkMatch(id tree.StreamID, request tree.Request) {
 	r.upstream.Close(id)
-	r.fork.RecordMatch(request.TestedSequence)
+	r.logTasks.fork.RecordMatch(request.TestedSequence)
 	r.continueForkSearch()
 	r.advance()
 }
 
 // continueForkSearch schedules the discard once the fork point is known. It returns false if none can repair the log.
 func (r *Replica) continueForkSearch() bool {
-	return r.fork.IsOpen() || !r.fork.IsContradictory() && r.discardAfter(r.fork.epoch, r.fork.High)
+	return r.logTasks.fork.IsOpen() || !r.logTasks.fork.IsContradictory() && r.discardAfter(r.logTasks.fork.epoch, r.logTasks.fork.High)
 }
 
 // needsSnapshot reports whether the node has fallen behind every retained log
@@ -149,8 +149,8 @@ func (r *Replica) needsSnapshot() bool { return r.state.SnapshotFrom > 0 }
 
 // advanceRebuild replaces the node's data once the reason is durable (T4, T6).
 func (r *Replica) advanceRebuild() {
-	saved := r.savedState
-	if !r.incarnation.IsBooted() || r.isRebuilding || len(r.plan.Peers) == 0 || !saved.Errant && saved.SnapshotFrom == 0 {
+	saved := r.stateWriter.saved
+	if !r.incarnation.IsBooted() || r.logTasks.isRebuilding || len(r.store.plan.Peers) == 0 || !saved.Errant && saved.SnapshotFrom == 0 {
 		return
 	}
 	if saved.Errant {
@@ -158,7 +158,7 @@ func (r *Replica) advanceRebuild() {
 	} else {
 		r.report(shard.EventRebuild, r.state.PromisedEpoch, "no reachable node has the frame after gtid=%s", r.log.Last().GTID)
 	}
-	r.isRebuilding = true
+	r.logTasks.isRebuilding = true
 	r.effects.Rebuild(r.upstream.RankDonors(r.buildUpstreamView()))
 }
 

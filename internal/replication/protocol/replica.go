@@ -67,55 +67,75 @@ type Replica struct {
 	log     Log
 	effects Effects
 
+	clock clock
+	store storeView
+
+	// state takes effect at once for refusals. Nothing is promised to another
+	// node until stateWriter has saved it.
+	state       shard.DurableState
+	stateWriter stateWriter
+	// commit is the end of the log's prefix that is known to be committed.
+	commit   gtid.Sequence
+	logTasks logTasks
+	// membership is the one in force in the log. Until the shard has an origin, it is the record's.
+	membership      durability.Membership
+	membershipFrame membershipFrame
+
+	leader     leader      // whom this node follows
+	leadership *leadership // non-nil from the epoch's first frame until deposed
+	primary    primaryState
+
+	// These own their decisions. They see the fields above only through views.
+	incarnation  *incarnation.Tracker
+	verification incarnation.VerificationState
+	lineage      lineage.Guard
+	elector      election.Elector
+	upstream     *tree.Upstream
+	downstreams  *tree.Downstreams
+	// electionView is the result of getElectionView, kept here to spare an allocation.
+	electionView election.View
+}
+
+// clock holds a Replica's times.
+type clock struct {
 	// now counts the time that the process has been seen running, so that a
 	// pause of this node is not mistaken for the silence of another.
 	now time.Duration
 	// lastTick holds the two clocks at the last Tick.
 	lastTick  tree.ClockReading
 	startedAt tree.Instant
-
-	// state takes effect at once for refusals. Nothing is promised to another
-	// node until savedState has caught up with it.
-	state, savedState shard.DurableState
-	isSaving          bool
-
-	incarnation  *incarnation.Tracker
-	verification incarnation.VerificationState
-
-	record shard.Record // the newest seen
-	// earlyRecord is the last record that arrived before the process had an identity. The BootView may be older.
-	earlyRecord shard.Record
-	plan        shard.Plan
-	self        shard.Peer // this node's entry in plan
-
-	// commit is the end of the log's prefix that is known to be committed.
-	commit         gtid.Sequence
-	isRebuilding   bool
-	isComparingLog bool
-	truncation     *truncation
-	fork           forkSearch
-
-	// membership is the one in force in the log, since a frame at or before membershipEnd.
-	// Until the shard has an origin, it is the record's.
-	membership        durability.Membership
-	membershipEnd     gtid.Sequence
-	membershipPayload string
-
-	lineage      lineage.Guard
-	bootstrapper bootstrapper
-	elector      election.Elector
-	// electionView is the result of getElectionView, kept here to spare an allocation.
-	electionView election.View
-	primary      primaryState
-
-	leader     leader      // whom this node follows
-	copy       *logCopy    // non-nil while a candidate adopts the chosen log
-	leadership *leadership // non-nil from the epoch's first frame until deposed
 	// primaryHeardAt is the time of the last heartbeat of a primary.
 	primaryHeardAt tree.Instant
+}
 
-	upstream    *tree.Upstream
-	downstreams *tree.Downstreams
+// storeView is what a Replica knows of the store.
+type storeView struct {
+	record shard.Record // the newest seen
+	// earlyRecord is the last record that arrived before the process had an identity. The BootView may be older.
+	earlyRecord  shard.Record
+	plan         shard.Plan
+	self         shard.Peer // this node's entry in plan
+	bootstrapper bootstrapper
+}
+
+// stateWriter tracks Effects.SaveState.
+type stateWriter struct {
+	saved    shard.DurableState
+	isSaving bool
+}
+
+// logTasks holds the running activities that compare, shorten or replace the log.
+type logTasks struct {
+	isRebuilding, isComparingLog bool
+	truncation                   *truncation
+	fork                         forkSearch
+	copy                         *logCopy // non-nil while a candidate adopts the chosen log
+}
+
+// membershipFrame describes the log's last configuration frame, which is at or before end.
+type membershipFrame struct {
+	end     gtid.Sequence
+	payload string
 }
 
 // New returns a Replica that has yet to boot (D1). The log must be synced and
@@ -123,12 +143,12 @@ type Replica struct {
 // the primary, whatever the store says (C6).
 func New(options Options) *Replica {
 	r := &Replica{
-		options:    options,
-		log:        options.Log,
-		effects:    options.Effects,
-		state:      options.State,
-		savedState: options.State,
-		commit:     options.GetApplied(),
+		options:     options,
+		log:         options.Log,
+		effects:     options.Effects,
+		state:       options.State,
+		stateWriter: stateWriter{saved: options.State},
+		commit:      options.GetApplied(),
 	}
 	r.incarnation = incarnation.New(incarnation.Options{
 		ID: options.ID, Log: options.Log, Random: options.Random, LocalWatermarks: options.HostMarks, OwnsIncarnation: options.OwnsIncarnation,
@@ -141,16 +161,16 @@ func New(options Options) *Replica {
 	}
 	r.upstream, r.downstreams = tree.NewUpstream(treeOptions), tree.NewDownstreams(treeOptions)
 	r.elector = r.newElector()
-	r.startedAt = r.readClock()
-	r.lastTick.Instant = r.startedAt
+	r.clock.startedAt = r.readClock()
+	r.clock.lastTick.Instant = r.clock.startedAt
 	return r
 }
 
 // Tick reports that elapsed has passed, and the wall clock. Call it every
 // TickInterval.
 func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
-	r.now += min(elapsed, maxTickStep)
-	r.lastTick = tree.ClockReading{Instant: r.readClock(), WallTime: wallTime}
+	r.clock.now += min(elapsed, maxTickStep)
+	r.clock.lastTick = tree.ClockReading{Instant: r.readClock(), WallTime: wallTime}
 	if r.leadership != nil {
 		r.tickLeadership()
 	}
@@ -166,17 +186,17 @@ func (r *Replica) TickInterval() time.Duration { return r.elector.GetTickInterva
 func (r *Replica) readClock() tree.Instant { return tree.ClockOrigin.Add(r.options.ReadClock()) }
 
 func (r *Replica) getTimeSinceTick() time.Duration {
-	return min(r.readClock().Subtract(r.lastTick.Instant), maxTickStep)
+	return min(r.readClock().Subtract(r.clock.lastTick.Instant), maxTickStep)
 }
 
 // getExactTime returns what now would be after a Tick.
-func (r *Replica) getExactTime() time.Duration { return r.now + r.getTimeSinceTick() }
+func (r *Replica) getExactTime() time.Duration { return r.clock.now + r.getTimeSinceTick() }
 
 // HandlePlan replaces the plan.
 func (r *Replica) HandlePlan(plan shard.Plan) {
-	r.plan = plan
+	r.store.plan = plan
 	r.state.FormatVersion = max(r.state.FormatVersion, plan.FormatVersion)
-	r.self, _ = r.findPeer(r.options.ID)
+	r.store.self, _ = r.findPeer(r.options.ID)
 	r.advance()
 }
 
@@ -184,7 +204,7 @@ func (r *Replica) HandlePlan(plan shard.Plan) {
 func (r *Replica) HandleRecord(record shard.Record) {
 	r.advanceBoot() // A node that needs no BootView takes even its first input.
 	if !r.incarnation.HasIdentity() {
-		r.earlyRecord = record
+		r.store.earlyRecord = record
 	}
 	r.observeRecord(record)
 	r.advance()
@@ -205,7 +225,7 @@ func (r *Replica) HandleMessage(from string, message Message) {
 
 // HandleStateSaved reports that the argument of the last SaveState is durable.
 func (r *Replica) HandleStateSaved(state shard.DurableState) {
-	r.savedState, r.isSaving = state, false
+	r.stateWriter.saved, r.stateWriter.isSaving = state, false
 	r.advance()
 }
 
@@ -224,8 +244,8 @@ func (r *Replica) advance() {
 	r.advanceRebuild()
 	r.advanceDownstreams()
 	r.advanceLineage()
-	if r.state != r.savedState && !r.isSaving {
-		r.isSaving = true
+	if r.state != r.stateWriter.saved && !r.stateWriter.isSaving {
+		r.stateWriter.isSaving = true
 		r.effects.SaveState(r.state)
 	}
 	r.publish()
@@ -236,7 +256,7 @@ func (r *Replica) dispatch(from string, message Message) {
 	switch c := r.elector.GetCampaign(); {
 	case r.getOrigin() == nil:
 		if message.Introduction != nil && message.Introduction.Member.ID == from {
-			r.bootstrapper.record(*message.Introduction)
+			r.store.bootstrapper.record(*message.Introduction)
 		}
 	case message.Heartbeat != nil:
 		r.handleHeartbeat(*message.Heartbeat)
@@ -291,7 +311,7 @@ func (r *Replica) sendToVoters(message Message) {
 // observeRecord adopts record if it is newer, and from the known store (S3).
 func (r *Replica) observeRecord(record shard.Record) {
 	if !r.incarnation.HasIdentity() || record.StoreID != r.state.StoreID ||
-		record.Revision <= r.record.Revision || record.Revision < r.state.StoreRevision {
+		record.Revision <= r.store.record.Revision || record.Revision < r.state.StoreRevision {
 		return
 	}
 	if record.Origin != nil && (r.isActive() || r.getOrigin() == nil) {
@@ -302,7 +322,7 @@ func (r *Replica) observeRecord(record shard.Record) {
 	} else if !origin.IsSame(record.Origin) {
 		return
 	}
-	r.record, r.state.StoreRevision = record, record.Revision
+	r.store.record, r.state.StoreRevision = record, record.Revision
 	r.raisePromise(record.PrimaryEpoch)
 	r.followLeader(record.Primary, record.PrimaryEpoch)
 	r.primary.publish = pacer{}
@@ -316,11 +336,11 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	}
 	r.stepDown(fmt.Sprintf("promised epoch=%d", epoch))
 	r.state.PromisedEpoch = epoch
-	r.copy, r.fork = nil, forkSearch{}
+	r.logTasks.copy, r.logTasks.fork = nil, forkSearch{}
 	r.primary = primaryState{}
 	r.elector.ObservePromise(r.getElectionView())
-	if r.truncation != nil && !r.truncation.isRunning {
-		r.truncation = nil
+	if r.logTasks.truncation != nil && !r.logTasks.truncation.isRunning {
+		r.logTasks.truncation = nil
 	}
 	r.upstream.CloseUncommittedStreams()
 	r.downstreams.CloseUncommitted()
@@ -331,14 +351,16 @@ func (r *Replica) advanceCommit(sequence gtid.Sequence) {
 	if sequence <= r.commit {
 		return
 	}
-	if last := r.log.Last().Sequence; sequence > last || r.truncation != nil && sequence > r.truncation.sequence {
-		panic(fmt.Sprintf("commit=%d exceeds last_sequence=%d or truncation=%+v", sequence, last, r.truncation))
+	if last := r.log.Last().Sequence; sequence > last || r.logTasks.truncation != nil && sequence > r.logTasks.truncation.sequence {
+		panic(fmt.Sprintf("commit=%d exceeds last_sequence=%d or truncation=%+v", sequence, last, r.logTasks.truncation))
 	}
 	r.commit = sequence
 }
 
 // isPromiseSaved reports whether the promised epoch would survive a crash.
-func (r *Replica) isPromiseSaved() bool { return r.savedState.PromisedEpoch == r.state.PromisedEpoch }
+func (r *Replica) isPromiseSaved() bool {
+	return r.stateWriter.saved.PromisedEpoch == r.state.PromisedEpoch
+}
 
 // isActive reports whether the node takes part in replication.
 func (r *Replica) isActive() bool {
@@ -346,8 +368,8 @@ func (r *Replica) isActive() bool {
 }
 
 func (r *Replica) appendFrame(f frame.Frame) {
-	if f.Epoch() > r.state.PromisedEpoch || r.truncation != nil {
-		panic(fmt.Sprintf("append frame=%s with promised_epoch=%d and truncation=%+v", f.Position(), r.state.PromisedEpoch, r.truncation))
+	if f.Epoch() > r.state.PromisedEpoch || r.logTasks.truncation != nil {
+		panic(fmt.Sprintf("append frame=%s with promised_epoch=%d and truncation=%+v", f.Position(), r.state.PromisedEpoch, r.logTasks.truncation))
 	}
 	if err := r.log.Append(f); err != nil {
 		panic(fmt.Sprintf("append frame=%s to log=%s: %v", f.Position(), r.log.Last(), err))
@@ -358,5 +380,5 @@ func (r *Replica) appendFrame(f frame.Frame) {
 }
 
 func (r *Replica) report(kind shard.EventKind, epoch gtid.Epoch, format string, arguments ...any) {
-	r.effects.Report(shard.Event{Time: r.lastTick.WallTime, Kind: kind, Epoch: epoch, Detail: fmt.Sprintf(format, arguments...)})
+	r.effects.Report(shard.Event{Time: r.clock.lastTick.WallTime, Kind: kind, Epoch: epoch, Detail: fmt.Sprintf(format, arguments...)})
 }

@@ -10,7 +10,7 @@ import (
 
 func (r *Replica) publish() {
 	progress := shard.Progress{
-		FormatVersion: r.savedState.FormatVersion,
+		FormatVersion: r.stateWriter.saved.FormatVersion,
 		Accepting:     r.isAccepting(),
 		IsVoter:       r.isVoter(),
 		Primary:       r.leader.id,
@@ -22,11 +22,11 @@ func (r *Replica) publish() {
 		Readable:      r.servesReads(),
 		ReadableFrom:  r.verification.GetReadableFrom(),
 		CanDonate:     r.verification.CanDonate() || r.isBestSurvivor(),
-		CurrentAt:     r.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
+		CurrentAt:     r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
 	state := tree.ParentState{
 		Last: progress.Last, Commit: r.commit, Stamp: r.upstream.Freshness.GetStamp(), Ancestors: r.upstream.GetAncestors(),
-		CurrentAt: r.upstream.Freshness.GetCurrentAt(), SentAt: r.lastTick.Instant, HasClock: true, ClockSamples: r.downstreams.GetClockSamples(),
+		CurrentAt: r.upstream.Freshness.GetCurrentAt(), SentAt: r.clock.lastTick.Instant, HasClock: true, ClockSamples: r.downstreams.GetClockSamples(),
 	}
 	if l := r.leadership; l != nil {
 		state.LeaderEpoch, state.Round = l.epoch, l.round
@@ -44,8 +44,8 @@ func (r *Replica) servesReads() bool {
 // GetStatus describes the replica to an operator.
 func (r *Replica) GetStatus() shard.Status {
 	status := shard.Status{
-		Role:               r.self.Role,
-		Durable:            r.savedState,
+		Role:               r.store.self.Role,
+		Durable:            r.stateWriter.saved,
 		Inherited:          r.ListInherited(),
 		Children:           r.downstreams.ListChildren(),
 		Primary:            r.leader.id,
@@ -53,9 +53,9 @@ func (r *Replica) GetStatus() shard.Status {
 		History:            r.log.History(),
 		Commit:             r.commit,
 		PrimaryClockOffset: r.upstream.Freshness.GetClockOffset(),
-		ReplicaStartedAt:   r.lastTick.ConvertToTime(r.startedAt),
+		ReplicaStartedAt:   r.clock.lastTick.ConvertToTime(r.clock.startedAt),
 		LogBase:            r.log.Base(),
-		CurrentAt:          r.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
+		CurrentAt:          r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
 	if r.getOrigin() != nil && r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.elector.GetTimeout(r.getElectionView())
@@ -75,17 +75,17 @@ func (r *Replica) GetStatus() shard.Status {
 }
 
 func (r *Replica) describeState() (shard.State, string) {
-	isConnected, isBehind, plannedError := r.upstream.GetHealth(r.now)
+	isConnected, isBehind, plannedError := r.upstream.GetHealth(r.clock.now)
 	switch failover := r.describeFailover(); {
 	case !r.incarnation.IsBooted():
 		return shard.StateStarting, r.incarnation.DescribeBoot()
 	case r.state.Errant:
 		return shard.StateErrant, "the log holds transactions outside the primary's history; fetching a snapshot"
-	case r.isRebuilding:
+	case r.logTasks.isRebuilding:
 		return shard.StateRebuilding, ""
 	case r.getOrigin() == nil && r.isVoter():
-		return shard.StateConnecting, fmt.Sprintf("the first election is missing ack set members %v", r.listMissingMembers(r.bootstrapper.listMembers(r.record.Revision)))
-	case r.copy != nil:
+		return shard.StateConnecting, fmt.Sprintf("the first election is missing ack set members %v", r.listMissingMembers(r.store.bootstrapper.listMembers(r.store.record.Revision)))
+	case r.logTasks.copy != nil:
 		return shard.StateEstablishing, ""
 	case r.isPrimary() && r.getBlockedDuration() > r.options.FailureTimeout:
 		l := r.leadership

@@ -20,11 +20,11 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 		r.handleForkMatch(id, request)
 		return
 	}
-	view := tree.LogView{Commit: r.commit, OriginEpoch: r.getOrigin().Epoch, IsSealed: r.isLogSealed(), LastTick: r.lastTick}
-	if r.copy != nil {
-		view.Chosen = r.copy.chosen.History
+	view := tree.LogView{Commit: r.commit, OriginEpoch: r.getOrigin().Epoch, IsSealed: r.isLogSealed(), LastTick: r.clock.lastTick}
+	if r.logTasks.copy != nil {
+		view.Chosen = r.logTasks.copy.chosen.History
 	}
-	receipt := r.upstream.Receive(r.now, id, &message, view)
+	receipt := r.upstream.Receive(r.clock.now, id, &message, view)
 	for _, f := range receipt.Frames {
 		r.raisePromise(f.Epoch())
 		r.appendFrame(f)
@@ -42,7 +42,7 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 	if receipt.HasParentState {
 		r.observeParentState(request, message.ParentState)
 	}
-	if r.upstream.FinishReceive(r.now, &receipt, &message) {
+	if r.upstream.FinishReceive(r.clock.now, &receipt, &message) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", request.Parent, request.Start.GTID)
 	}
 	r.advance()
@@ -74,7 +74,7 @@ func (r *Replica) markVerified(isDirect bool) {
 
 // HandleStreamActivity reports that a large message is still arriving.
 func (r *Replica) HandleStreamActivity(id tree.StreamID) {
-	if r.upstream.HandleActivity(r.now, id) {
+	if r.upstream.HandleActivity(r.clock.now, id) {
 		state, _ := r.upstream.GetLeaderState()
 		r.observeHeartbeat(state)
 	}
@@ -90,7 +90,7 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 		r.handleForkMatch(id, request) // If the fork point is purged too, the discard is merely too short, and a snapshot follows.
 		return
 	}
-	switch isNeeded := r.upstream.HandleRefusal(r.now, id, refusal.Reason); {
+	switch isNeeded := r.upstream.HandleRefusal(r.clock.now, id, refusal.Reason); {
 	case !isNeeded || refusal.Reason == tree.RefusalBehind || refusal.Reason == tree.RefusalFarBehind:
 	case request.Mode == tree.ModeCopy && request.TestedSequence == 0:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", request.Parent, refusal.Reason))

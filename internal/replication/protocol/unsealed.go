@@ -18,7 +18,7 @@ func (r *Replica) hasUnsealedStorage() bool {
 // may confirm it, or find it errant (T4).
 func (r *Replica) advanceUnsealedSuffix() {
 	switch {
-	case r.state.UnsealedFrom == 0 || r.truncation != nil:
+	case r.state.UnsealedFrom == 0 || r.logTasks.truncation != nil:
 	case r.log.Last().Sequence < r.state.UnsealedFrom:
 		r.state.UnsealedFrom = 0
 	case r.elector.GetVote().IsPending && r.hasUnsealedSuffix():
@@ -29,4 +29,4 @@ func (r *Replica) advanceUnsealedSuffix() {
 }
 
 // isLogSealed reports whether the next start would keep every synced frame.
-func (r *Replica) isLogSealed() bool { return r.savedState.UnsealedFrom == 0 }
+func (r *Replica) isLogSealed() bool { return r.stateWriter.saved.UnsealedFrom == 0 }

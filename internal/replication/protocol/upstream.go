@@ -10,9 +10,9 @@ import (
 // This file tells the upstream where to stream from, and what to acknowledge.
 
 func (r *Replica) advanceUpstream() {
-	if r.leadership != nil || r.copy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
-		r.upstream.Suspend(r.now)
-	} else if r.upstream.Advance(r.now, r.buildUpstreamView()) {
+	if r.leadership != nil || r.logTasks.copy != nil || r.logTasks.truncation != nil || r.needsSnapshot() || r.store.self.ID == "" {
+		r.upstream.Suspend(r.clock.now)
+	} else if r.upstream.Advance(r.clock.now, r.buildUpstreamView()) {
 		r.state.SnapshotFrom = r.log.Synced() + 1 // A crash may remove the rest, which nobody has counted.
 		r.stopServing()
 	}
@@ -21,24 +21,24 @@ func (r *Replica) advanceUpstream() {
 
 func (r *Replica) buildUpstreamView() tree.UpstreamView {
 	return tree.UpstreamView{
-		Self: r.self, Peers: r.plan.Peers, Primary: r.leader.id, HasHistory: r.leader.epoch > 0,
+		Self: r.store.self, Peers: r.store.plan.Peers, Primary: r.leader.id, HasHistory: r.leader.epoch > 0,
 		Planned: r.getPlannedSource(), IsVoter: r.isVoter(), IsVerified: r.verification.IsVerified(),
-		CanChain: r.savedState.FormatVersion >= shard.FormatVersion3, TickClock: r.lastTick.Instant, LinkAllowance: r.elector.GetLinkAllowance(),
+		CanChain: r.stateWriter.saved.FormatVersion >= shard.FormatVersion3, TickClock: r.clock.lastTick.Instant, LinkAllowance: r.elector.GetLinkAllowance(),
 	}
 }
 
 // getPlannedSource returns where the node should stream from, which for a voter is
 // always the leader. Its parent is empty if there is no such node now (T1).
 func (r *Replica) getPlannedSource() tree.Source {
-	planned := tree.Source{Parent: cmp.Or(r.self.Parent, r.leader.id)}
+	planned := tree.Source{Parent: cmp.Or(r.store.self.Parent, r.leader.id)}
 	switch {
 	case r.awaitsAddress():
 		return tree.Source{}
-	case r.fork.isRunning():
-		planned = tree.Source{Parent: r.fork.leader, TestedSequence: r.fork.getMiddle()}
+	case r.logTasks.fork.isRunning():
+		planned = tree.Source{Parent: r.logTasks.fork.leader, TestedSequence: r.logTasks.fork.getMiddle()}
 		// A former voter may be one only by its own log and saved plan, and the leader then permits it only committed frames.
-		if r.fork.isAdmittedAsVoter || r.now < r.leader.announcedUntil {
-			planned.Mode, planned.Epoch = tree.ModeCopy, r.fork.epoch // The leader may not have committed anything yet.
+		if r.logTasks.fork.isAdmittedAsVoter || r.clock.now < r.leader.announcedUntil {
+			planned.Mode, planned.Epoch = tree.ModeCopy, r.logTasks.fork.epoch // The leader may not have committed anything yet.
 		}
 	case r.isVoter():
 		planned = tree.Source{Parent: r.getPromisedLeader(), Mode: tree.ModeTail, Epoch: r.state.PromisedEpoch}
@@ -56,9 +56,9 @@ func (r *Replica) acknowledge() {
 	case r.upstream.IsFollowingLeader() && r.isPromiseSaved():
 		progress := tree.Ack{Synced: r.log.Synced(), InheritedCount: len(r.ListInherited()), Penalty: r.getPenalty(), Condition: r.elector.GetCondition()}
 		r.saveLocalWatermark()
-		r.upstream.Acknowledge(r.now, r.getExactTime(), &progress)
+		r.upstream.Acknowledge(r.clock.now, r.getExactTime(), &progress)
 	default:
-		r.upstream.Acknowledge(r.now, r.now, nil)
+		r.upstream.Acknowledge(r.clock.now, r.clock.now, nil)
 	}
 }
 

@@ -6,7 +6,7 @@ const maxVoteFramesSize = 256 << 10
 // advanceVote replies once the promise and the log are durable (E6).
 func (r *Replica) advanceVote() {
 	v := r.elector.GetVote()
-	if !v.IsPending || !r.isPromiseSaved() || r.truncation != nil || r.log.Synced() < r.log.Last().Sequence {
+	if !v.IsPending || !r.isPromiseSaved() || r.logTasks.truncation != nil || r.log.Synced() < r.log.Last().Sequence {
 		return
 	}
 	if !r.isLogSealed() {
