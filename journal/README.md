@@ -6,7 +6,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Replication and elections
 
-- [How the protocol is structured](protocol-structure.md)
+- [How the protocol is structured, and the old numbers of its rules](protocol-structure.md)
 - [Elections among the voters](voter-election.md)
 - [Fixed or adaptive failure detection](failure-detection.md)
 - [The write gap of a failover](failover-gap.md)

@@ -50,3 +50,35 @@ healthy shard uses its whole `log_retention`.
   the number of voters it never could. A catch-up snapshot now keeps the incarnation.
 - The search for a substitute parent yielded to each retry of the planned one. Beyond a 100 ms round trip a retry was always due, so a distant
   relay never searched. They now alternate.
+
+## The tree in its own package
+
+A review (by a model) counted 47 fields and 243 methods on `Replica`, any of which could write any field. The streams, 1,565 lines, moved to `tree`, which cannot import `protocol`.
+
+| option | verdict |
+|---|---|
+| Every effect returned as a list | Rejected by reasoning, as above: a list for each acknowledgement, and a caller that can forget to run it. |
+| A callback interface into the replica | Rejected: that is the old access under another name. |
+| **Stream I/O through a `Transport`; changes to the log, promise and commit returned as a `Receipt` or `Admissions`** | Chosen. Both are values on the stack. |
+
+The traces of 480 seeds were the same before and after. On four shared cores at 20,000 payments/s, in three alternating runs, the primary took 0.66, 0.64 and 0.60 cores before and 0.67, 0.62 and 0.58 after.
+The median latency was 4.8, 4.2 and 4.2 ms before, and 4.8, 3.7 and 4.5 ms after. The machine was busy, so this rules out only a change of more than about a tenth.
+
+With `ackset`, `election`, `incarnation` and `lineage` also gone, `Replica` had 34 fields. Five small structs group the rest into 21. That grouping is for the reader, and restricts no access.
+The aim was about 15: the primary's commit state and the repair of a log are what could still leave.
+
+## A downstream starts after the state is published
+
+A winner admitted its voters in the step that elected it, and a downstream's goroutine could ship the previous state, which lacked the epoch. The voter closed the stream and waited 100 ms.
+The review saw that in 7 of 268 switchovers. Its prototype held such a message in the sender, which covers one field and is outside the simulator. Now the replica publishes first, and the simulator checks the order (T8).
+
+On four cores, 360 switchovers under load had 9 such messages before, and none after. None took 100 ms to its first commit, before or after, nor in another 360 each: a majority commits without the voter that was hit.
+So the cause is shown to be gone, but the review's slow switchovers were not reproduced.
+
+## The numbers of the rules
+
+The rules of 0.4.0 had gaps, and the letter E covered four subjects. C3, F1, F2, F4 and F5 had been unused, and mean other rules in the earliest entries. Older entries use the old numbers:
+
+| old | E1 to E4 | E5 | E6 | E7 | E8 | E9 | E10 to E12 | E13 | E14 | E15 | E16 | E17 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| new | A3 to A6 | F1 | F2 | F4 | F5 | F7 | D8 to D10 | S7 | F8 | D11 | F9 | F10 |

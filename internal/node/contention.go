@@ -41,7 +41,7 @@ func (t schedulingTimes) computeWaitPercent(previous schedulingTimes, lastPercen
 	return max(int(min(percent, 2*election.MaxWaitPercent)), lastPercent*decayPercent/100)
 }
 
-// watchContention keeps waitPercent current on a voter (E9).
+// watchContention keeps waitPercent current on a voter (F7).
 func (r *ReplicaRuntime) watchContention(ctx context.Context) error {
 	r.waitPercent.Store(election.MaxWaitPercent)
 	previous, startedAt, percent := readSchedulingTimes(), time.Now(), 0

@@ -13,7 +13,7 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// This file gives the election what it cannot see in the log (E9, E14).
+// This file gives the election what it cannot see in the log (F7, F8).
 
 func (r *ReplicaRuntime) getService() election.Service {
 	var processorTime unix.Timespec

@@ -152,7 +152,7 @@ func runElectionUntil(r *faulttest.Run, step shard.EventKind) (candidate faultte
 	for _, id := range listVoters(r) {
 		r.ImpairLink(id, nil, devcluster.Link{Delay: electionLinkDelay})
 	}
-	// The voters slow down one after the other, so the primary may hand over to one that it still knows as fast (E14).
+	// The voters slow down one after the other, so the primary may hand over to one that it still knows as fast (F8).
 	// Its kill would then start no failover. It knows every delay after two round trips, and each write takes one.
 	// A primary that is handing over admits no further write.
 	r.WaitForPrimary()

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// outageDuration outlasts E12's wait for mark stores, and so the latest wrong election.
+	// outageDuration outlasts D10's wait for mark stores, and so the latest wrong election.
 	outageDuration = 7 * time.Second
 	// maxFailoverGap allows for the 50 ms between the writes of the recorder's client on the successor.
 	maxFailoverGap = 150 * time.Millisecond

@@ -35,7 +35,7 @@ func TestOutageEndsPromptly(t *testing.T) {
 		r.Isolate(r.GetNode(faulttest.Relay).Region)
 		r.ExpectOutage(time.Second)
 		r.ExpectMaxWriteGap(maxDelay, func() { r.Require(r.StartProcesses(voter)) })
-		// A third incarnation would have to wait for the isolated mark stores (E12).
+		// A third incarnation would have to wait for the isolated mark stores (D10).
 		if startCount := r.GetStatus(voter).Durable.BootCounter; startCount != 2 {
 			t.Errorf("voter=%s has boot_counter=%d; expected the snapshot to keep its second incarnation", voter, startCount)
 		}

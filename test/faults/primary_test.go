@@ -145,7 +145,7 @@ func TestIncident08MembershipChangeInsidePartition(t *testing.T) {
 	}, primary.ID)
 	restore(primary.Followers)
 
-	// The primary and one voter would satisfy the weaker rule, but are no quorum for the change (E3).
+	// The primary and one voter would satisfy the weaker rule, but are no quorum for the change (A5).
 	primary = r.WaitForPrimary()
 	r.Require(r.Partition([]string{primary.ID, primary.Followers[0]}, primary.Followers[1:]))
 	r.ExpectNoAcknowledgement(func() {

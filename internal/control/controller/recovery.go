@@ -115,7 +115,7 @@ func hasRecordOf(shard planner.Shard, storeID string) bool {
 }
 
 // rebuildRecord stores what the voters have decided, and then makes every
-// reachable node adopt the store (E13).
+// reachable node adopt the store (S7).
 func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
 	if hasRecordOf(shard, storeID) {
 		// A node without storage cannot adopt before its snapshot ends. The monitor tells it then, like a node that was down.

@@ -14,7 +14,7 @@ import (
 // marksName is the key of a shard's marks, below watermarksPrefix.
 const marksName = "marks"
 
-// RaiseMarks merges marks into the shard's (E11). It returns ErrConflict if
+// RaiseMarks merges marks into the shard's (D9). It returns ErrConflict if
 // marks.StoreID is not this store's, or another call intervened.
 func (s *Store) RaiseMarks(ctx context.Context, shardID int, marks shard.StoredMarks) error {
 	key := s.formatKey(watermarksPrefix, shardID, marksName)

@@ -149,7 +149,7 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 //
 // Only an operator's command may call it (S4). If the shard has ever had a
 // primary, its voters must have adopted record.StoreID first (S3), unless
-// record has their origin (E13).
+// record has their origin (S7).
 func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout topology.Layout) error {
 	layout.StoreID = record.StoreID
 	writes, err := s.buildSignatures(shard, layout, &record)

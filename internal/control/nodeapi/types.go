@@ -153,7 +153,7 @@ type Checksum struct {
 // AdoptStoreRequest names the store identity to adopt.
 type AdoptStoreRequest struct {
 	StoreID string `json:"store_id"`
-	// Origin is that of the shard's record in that store, if it has one (E13).
+	// Origin is that of the shard's record in that store, if it has one (S7).
 	Origin *shard.Origin `json:"origin,omitempty"`
 	// SignedRecovery is that of the shard, for a node that may not read the store. Release 0.4.0 refuses the field.
 	SignedRecovery []byte `json:"signed_recovery,omitempty"`

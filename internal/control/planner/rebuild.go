@@ -33,13 +33,13 @@ func (s Shard) FindElectedPrimary() (id string, found bool) {
 	return id, id != ""
 }
 
-// IsChangingAckSet reports whether the primary's ack set may not be committed yet (E4).
+// IsChangingAckSet reports whether the primary's ack set may not be committed yet (A6).
 func (s Shard) IsChangingAckSet(primaryID string) bool {
 	return len(s.Health[primaryID].Status.Membership.Previous) > 0
 }
 
 // PlanRebuild returns a record and a layout that describe what the voters of a
-// working shard have decided (E13). Nothing stops, and no log changes. The plan
+// working shard have decided (S7). Nothing stops, and no log changes. The plan
 // has no Report. It must not be stored while IsChangingAckSet, and the nodes adopt the store afterwards.
 func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 	if err := shardView.checkSingleHistory(); err != nil {

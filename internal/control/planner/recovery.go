@@ -34,7 +34,7 @@ type RecoveryPlan struct {
 	Record shard.Record
 	Layout topology.Layout
 	// IsRebuild is true for a plan from PlanRebuild. Marks are then the primary's,
-	// with which the store is a mark store at once, even if there are none yet (E13).
+	// with which the store is a mark store at once, even if there are none yet (S7).
 	IsRebuild bool
 	Marks     shard.Marks
 	Report    adminapi.Recovery

@@ -99,7 +99,7 @@ func isSingleZone(nodes []topology.NodeSpec) bool {
 }
 
 // findFencedQuorum returns the survivors if they would win an election, by the newest membership that one of them has.
-// The other voters can then neither commit nor elect (E7, E13).
+// The other voters can then neither commit nor elect (F4, S7).
 func (s Shard) findFencedQuorum(report adminapi.Recovery) []string {
 	if report.LostEpoch != 0 || len(s.listReplacedVoters()) > 0 {
 		return nil // The membership says nothing of another generation's voters.

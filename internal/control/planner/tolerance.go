@@ -83,7 +83,7 @@ func (s Shard) measureTolerance(membership durability.Membership) adminapi.Toler
 	})
 }
 
-// answersFor reports whether the running process counts as member (E10, E12).
+// answersFor reports whether the running process counts as member (D8, D10).
 // A member that is only planned has no incarnation.
 func (s Shard) answersFor(member durability.Member) bool {
 	status := s.Health[member.ID].Status
@@ -91,7 +91,7 @@ func (s Shard) answersFor(member durability.Member) bool {
 }
 
 // isInQuorum reports whether the log of a member of the ack set still counts id.
-// It does so until the change that removes id is final (E4).
+// It does so until the change that removes id is final (A6).
 func (s Shard) isInQuorum(id string) bool {
 	return slices.ContainsFunc(s.Record.AckSet, func(member durability.Member) bool {
 		health := s.Health[member.ID]

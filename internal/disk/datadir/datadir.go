@@ -167,7 +167,7 @@ func (d *Directory) load(options Options) error {
 			return err
 		}
 	case recorded.MachineID != expected.MachineID:
-		// It may be a snapshot, as after any restart of a machine. The marks check that (E12).
+		// It may be a snapshot, as after any restart of a machine. The marks check that (D10).
 		d.logger.Warn("the disk has moved from another machine, which must no longer run this node",
 			"data_directory", d.Path, "recorded_machine_id", recorded.MachineID)
 	}

@@ -64,7 +64,7 @@ func recordDamage(state *shard.DurableState, sealedEnd gtid.GTID, isKnown bool) 
 	state.EndBeforeDamage, state.HasUnverifiedBase = gtid.Max(state.EndBeforeDamage, sealedEnd), true
 }
 
-// SaveEndBeforeRefill must precede the installation of a snapshot that no running replica has fetched (E10).
+// SaveEndBeforeRefill must precede the installation of a snapshot that no running replica has fetched (D8).
 // It keeps an end that no start has used yet. replacesLog is true if even a damaged log will be replaced.
 func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 	state := directory.State()
@@ -121,7 +121,7 @@ func MaintainLog(log *wal.Log, progress shard.Progress, purgeLimit gtid.Sequence
 type RestartError struct {
 	Reason string
 	Change func(*datadir.Directory) error
-	// KeepsIncarnation is true if the new replica continues the incarnation, unless Change loses data (E10).
+	// KeepsIncarnation is true if the new replica continues the incarnation, unless Change loses data (D8).
 	KeepsIncarnation bool
 }
 
@@ -193,7 +193,7 @@ func RestartWithSnapshot(last gtid.GTID) error {
 
 // RestartWithStore returns the restart that makes the node adopt storeID, whose record has origin (S3).
 // Without one this is a fence. It erases the marks that could prove a rollback of the disk, and the next
-// boot takes no new incarnation by itself, so the node continues as incarnation (E10).
+// boot takes no new incarnation by itself, so the node continues as incarnation (D8).
 func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) error {
 	return &RestartError{Reason: "adopt store_id=" + storeID, Change: func(directory *datadir.Directory) error {
 		return updateState(directory, func(state *shard.DurableState) {

@@ -22,7 +22,7 @@ func (l *Log) extend(f frame.Frame) {
 }
 
 // revertConfiguration forgets the configuration frames after sequence, and
-// returns the configuration that is then in force (E1).
+// returns the configuration that is then in force (A3).
 func (l *Log) revertConfiguration(sequence gtid.Sequence) string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

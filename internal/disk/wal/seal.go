@@ -64,7 +64,7 @@ func (l *Log) GetSealedEnd() (end gtid.GTID, isKnown bool) {
 	return l.recovered.seal.end, l.recovered.seal.hasEnd
 }
 
-// SetVerifiedCommit takes the last GTID that the node, with a verified log, knows to be committed. The next sync seals it (E12).
+// SetVerifiedCommit takes the last GTID that the node, with a verified log, knows to be committed. The next sync seals it (D10).
 func (l *Log) SetVerifiedCommit(commit gtid.GTID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

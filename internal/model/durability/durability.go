@@ -104,7 +104,7 @@ func (c Configuration) IsSatisfiable() bool {
 }
 
 // IsRevoked reports whether the members that are not fenced can no longer
-// satisfy the rule (E7). Every set of holders that ever satisfied it then
+// satisfy the rule (F4). Every set of holders that ever satisfied it then
 // contains a fenced member.
 func (c Configuration) IsRevoked(isFenced func(Member) bool) bool {
 	return !c.IsSatisfied(func(member Member) bool { return !isFenced(member) })

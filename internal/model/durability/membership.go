@@ -43,7 +43,7 @@ func (c Configuration) countZoneMembers(member Member) int {
 }
 
 // Membership is the payload of a configuration frame. A log's last one is in
-// force, whether or not it is committed (E1). It must not be modified.
+// force, whether or not it is committed (A3). It must not be modified.
 type Membership struct {
 	// Epoch is that of the frame.
 	Epoch   gtid.Epoch    `json:"epoch"`
@@ -62,7 +62,7 @@ type PlanVersion struct {
 
 // Change returns the membership with which the leader of epoch moves to next.
 // It lists the replaced electors even if they stay the same, because a rule
-// such as CrossZone can be satisfied without a quorum (E2).
+// such as CrossZone can be satisfied without a quorum (A4).
 func (m Membership) Change(epoch gtid.Epoch, next Configuration) Membership {
 	previous, replaced := slices.Clip(m.Previous), m.Current.ListElectors()
 	if !slices.ContainsFunc(previous, func(electors Electors) bool { return slices.Equal(electors, replaced) }) {
@@ -71,17 +71,17 @@ func (m Membership) Change(epoch gtid.Epoch, next Configuration) Membership {
 	return Membership{epoch, next, previous, m.RuleSource}
 }
 
-// Finalize returns the membership that follows m once its frame is committed (E4).
+// Finalize returns the membership that follows m once its frame is committed (A6).
 func (m Membership) Finalize() Membership {
 	return Membership{Epoch: m.Epoch, Current: m.Current, RuleSource: m.RuleSource}
 }
 
-// IsSatisfied reports whether holders suffice to commit or to confirm (E3).
+// IsSatisfied reports whether holders suffice to commit or to confirm (A5).
 func (m Membership) IsSatisfied(isHolder func(Member) bool) bool {
 	return m.Current.IsSatisfied(isHolder) && m.hasPreviousQuorums(isHolder)
 }
 
-// IsWonBy reports whether voters suffice to replace the primary (E7).
+// IsWonBy reports whether voters suffice to replace the primary (F4).
 func (m Membership) IsWonBy(hasVoted func(Member) bool) bool {
 	return m.Current.IsRevoked(hasVoted) && m.Current.ListElectors().HasQuorum(hasVoted) && m.hasPreviousQuorums(hasVoted)
 }
@@ -103,7 +103,7 @@ func (m Membership) ListMembers() []Member {
 	return members
 }
 
-// FindJointWatermark is FindWatermark for a membership (E3).
+// FindJointWatermark is FindWatermark for a membership (A5).
 func FindJointWatermark[T ~uint64](m Membership, getProgress func(Member) T) T {
 	return findHighest(m.ListMembers(), getProgress, func(value T) bool {
 		return m.IsSatisfied(func(holder Member) bool { return getProgress(holder) >= value })

@@ -79,7 +79,7 @@ const (
 	// KindChecksum asks every replica for a checksum of its state at this
 	// frame. It takes one sequence and writes nothing.
 	KindChecksum
-	// KindConfiguration holds a durability.Membership (E1). It starts an epoch
+	// KindConfiguration holds a durability.Membership (A3). It starts an epoch
 	// or changes the ack set. It takes one sequence and writes nothing.
 	KindConfiguration
 )

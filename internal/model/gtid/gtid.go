@@ -60,7 +60,7 @@ func (p Position) String() string { return fmt.Sprintf("%s#%016x", p.GTID, p.Has
 type Checkpoint struct {
 	History Set    `json:"gtid_set"`
 	Hash    uint64 `json:"hash,string"`
-	// Configuration is the payload of the log's last configuration frame, if any (E1).
+	// Configuration is the payload of the log's last configuration frame, if any (A3).
 	Configuration string `json:"configuration,omitempty"`
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Origin hands the authority over a shard from the store to the voters' logs.
-// One compare-and-swap of the shard record fixes it (E13).
+// One compare-and-swap of the shard record fixes it (S7).
 type Origin struct {
 	// Epoch is the last that the store allocated. Configuration frames of
 	// earlier epochs are void, and a later Origin replaces this one.
@@ -22,7 +22,7 @@ func (o Origin) IsSame(other *Origin) bool {
 	return other != nil && o.Epoch == other.Epoch && o.StoreID == other.StoreID
 }
 
-// GetMembership returns the membership in force at the end of log (E1).
+// GetMembership returns the membership in force at the end of log (A3).
 func (o Origin) GetMembership(log gtid.Checkpoint) (durability.Membership, error) {
 	if log.Configuration != "" {
 		if membership, err := durability.ParseMembership(log.Configuration); err != nil || membership.Epoch >= o.Epoch {
@@ -36,13 +36,13 @@ func (o Origin) GetMembership(log gtid.Checkpoint) (durability.Membership, error
 // It is replaced, never modified.
 type ElectionState struct {
 	Origin Origin `json:"origin"`
-	// Predecessors lists the earlier processes on this disk, oldest first (E10).
+	// Predecessors lists the earlier processes on this disk, oldest first (D8).
 	Predecessors []Predecessor `json:"predecessors,omitempty"`
-	// HasInherited is true once the latest process answers for Predecessors (E12).
+	// HasInherited is true once the latest process answers for Predecessors (D10).
 	HasInherited bool `json:"has_inherited,omitempty"`
-	// Marks is what the node has recorded of all voters (E11).
+	// Marks is what the node has recorded of all voters (D9).
 	Marks Marks `json:"marks,omitempty"`
-	// VerifiedCommit is the last GTID that the node, with a verified log, knew to be committed (E12).
+	// VerifiedCommit is the last GTID that the node, with a verified log, knew to be committed (D10).
 	VerifiedCommit gtid.GTID `json:"verified_commit,omitzero"`
 }
 
@@ -66,7 +66,7 @@ type Predecessor struct {
 	Last          gtid.GTID  `json:"last"`
 }
 
-// Covers reports whether the disk had everything that mark proves was on it (E12).
+// Covers reports whether the disk had everything that mark proves was on it (D10).
 func (p Predecessor) Covers(mark Mark) bool {
 	if p.PromisedEpoch < mark.Reached.Epoch || p.Last.Compare(mark.Committed) < 0 {
 		return false

@@ -13,7 +13,7 @@ const incarnationFormat = "%016x-%04x-%d"
 const ancestryFormat = "-%016x"
 
 // lineage relates an incarnation to its predecessors: those that have a lineage
-// have the same diskID and a lower startCount (E10).
+// have the same diskID and a lower startCount (D8).
 type lineage struct {
 	diskID     uint16
 	startCount uint64
@@ -50,7 +50,7 @@ func (p Predecessor) SharesDiskWith(mark Mark) bool {
 	return p.Incarnation == mark.Incarnation || hasOwn && hasOther && own.diskID == other.diskID
 }
 
-// MayPrecede reports whether the process of mark may have answered for p (E12). It cannot
+// MayPrecede reports whether the process of mark may have answered for p (D10). It cannot
 // have if it ran on another disk, started no later, descends from another start, or never reached p's last epoch.
 func (p Predecessor) MayPrecede(mark Mark) bool {
 	if mark.Reached.Epoch < p.EndEpoch {

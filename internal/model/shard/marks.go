@@ -15,7 +15,7 @@ const (
 	maxMarkedNodeCount = 16
 )
 
-// Mark is what one process is known to have made durable (E11).
+// Mark is what one process is known to have made durable (D9).
 type Mark struct {
 	Node        string `json:"node"`
 	Incarnation string `json:"incarnation"`
@@ -24,7 +24,7 @@ type Mark struct {
 	Reached gtid.GTID `json:"reached"`
 	// Committed is the last committed transaction that it acknowledged.
 	Committed gtid.GTID `json:"committed,omitzero"`
-	// VerifiedCommit is the latest value for ElectionState.VerifiedCommit. Only a host mark has it (E15).
+	// VerifiedCommit is the latest value for ElectionState.VerifiedCommit. Only a host mark has it (D11).
 	VerifiedCommit gtid.GTID `json:"verified_commit,omitzero" cbor:"-"`
 }
 
@@ -59,7 +59,7 @@ func (m Marks) Merge(other Marks) Marks {
 // StoredMarks is the store's copy of the marks.
 type StoredMarks struct {
 	// StoreID names the store to which a primary last wrote them. A rebuilt or
-	// restored store has another identity, and is no mark store until then (E13).
+	// restored store has another identity, and is no mark store until then (S7).
 	StoreID string `json:"store_id"`
 	Marks   Marks  `json:"marks"`
 }

@@ -28,7 +28,7 @@ type Record struct {
 }
 
 // SetOrigin returns the record that gives the authority to the voters' logs,
-// starting from configuration (E13).
+// starting from configuration (S7).
 func (r Record) SetOrigin(configuration durability.Configuration) Record {
 	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration}, nil
 	return r
@@ -99,7 +99,7 @@ type DurableState struct {
 	// HasUnverifiedBase is true from a start that purged damaged frames until the log has matched a primary's history (F3).
 	HasUnverifiedBase bool `json:"has_unverified_base,omitempty"`
 	// EndBeforeRefill, unless nil, is the sealed end that the log had before a snapshot was installed without a running
-	// replica. The next start checks the marks against it, since the snapshot's frames could hide a rollback (E10).
+	// replica. The next start checks the marks against it, since the snapshot's frames could hide a rollback (D8).
 	EndBeforeRefill *gtid.GTID `json:"end_before_refill,omitempty"`
 	// EndBeforeDamage, unless zero, is the sealed end that the log had before a start found it damaged. Until the
 	// log reaches it again, the votes of the node's predecessors count for no log that ends before it (D7).

@@ -16,7 +16,7 @@ const (
 	StateConnecting   State = "connecting"   // without a stream
 	StateCatchingUp   State = "catching_up"  // streaming, but behind its parent
 	StateStreaming    State = "streaming"    // streaming and current
-	StateEstablishing State = "establishing" // elected, and copying the winning log (E8)
+	StateEstablishing State = "establishing" // elected, and copying the winning log (F5)
 	StateLeading      State = "leading"      // the primary
 	StateBlocked      State = "blocked"      // the primary, unable to meet the rule
 	StateErrant       State = "errant"       // holds frames outside the history (T4)
@@ -39,11 +39,11 @@ type Status struct {
 	PrimaryEpoch gtid.Epoch    `json:"primary_epoch"`
 	History      gtid.Set      `json:"gtid_set"`
 	Commit       gtid.Sequence `json:"commit"`
-	// Membership is the one in force in a voter's log (E1). It is zero before the shard has an Origin.
+	// Membership is the one in force in a voter's log (A3). It is zero before the shard has an Origin.
 	Membership durability.Membership `json:"membership,omitzero"`
-	// Inherited lists the earlier incarnations that the node answers for (E12).
+	// Inherited lists the earlier incarnations that the node answers for (D10).
 	Inherited []string `json:"inherited,omitempty"`
-	// ElectionTimeout is the silence after which a voter now replaces the primary (E9).
+	// ElectionTimeout is the silence after which a voter now replaces the primary (F7).
 	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`
 	// ReplicaStartedAt is when the node last opened its data, on the clock of CurrentAt.
 	ReplicaStartedAt time.Time `json:"replica_started_at,omitzero"`

@@ -95,7 +95,7 @@ var constraints = []constraint{isViableOrFirst, restoresOnlyBesideSubstitute}
 func isViableOrFirst(c candidate) bool { return c.view.IsNewEpoch || c.view.IsViable(c.Configuration) }
 
 // restoresOnlyBesideSubstitute permits a removed voter that is not caught up only where it lets a substitute
-// be switched off later, and where nothing waits for it. Every later frame needs a quorum of these electors (E3).
+// be switched off later, and where nothing waits for it. Every later frame needs a quorum of these electors (A5).
 func restoresOnlyBesideSubstitute(c candidate) bool {
 	return c.countVoters(isRestored) == 0 || c.countVoters(isSubstitute) > 0 && c.canCommit(isWorking) && c.canElect(isWorking)
 }

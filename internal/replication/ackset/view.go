@@ -61,7 +61,7 @@ type View struct {
 	Primary durability.Member
 	// Voters holds at most one entry for each node other than Primary.
 	Voters []Voter
-	// IsNewEpoch is true for an epoch's first configuration (E8).
+	// IsNewEpoch is true for an epoch's first configuration (F5).
 	IsNewEpoch bool
 }
 

@@ -23,7 +23,7 @@ const (
 	VerdictWon
 )
 
-// Campaign takes a candidate from its request to the choice of a log (E5, E7, F3). It exists only while its epoch is the promised one.
+// Campaign takes a candidate from its request to the choice of a log (F1, F4, F3). It exists only while its epoch is the promised one.
 type Campaign struct {
 	Request VoteRequest
 	// TimeoutNow is the primary's request that started the campaign, if any.

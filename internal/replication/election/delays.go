@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/model/timeouts"
 )
 
-// This file tells a slow disk or link from a failed one, so that no timeout stops a quorum that works (E16).
+// This file tells a slow disk or link from a failed one, so that no timeout stops a quorum that works (F9).
 
 const (
 	// A write counts as slow from minSlowWrite on, and as hung after hungWriteTimeout plus delayFactor times the previous ones.

@@ -7,7 +7,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 )
 
-// This file chooses the timeouts of silence, and connects heartbeats to the failure detector (E9).
+// This file chooses the timeouts of silence, and connects heartbeats to the failure detector (F7).
 
 // MaxWaitPercent is the Service.WaitPercent from which ContendedTimeout applies in full.
 const MaxWaitPercent = 200

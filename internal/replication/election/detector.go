@@ -5,7 +5,7 @@ import "time"
 // HeartbeatsPerTimeout is how many heartbeats, and ticks, fit into a timeout.
 const HeartbeatsPerTimeout = 4
 
-// Detector measures a silence against a timeout (E9). In the zero value it has expired.
+// Detector measures a silence against a timeout (F7). In the zero value it has expired.
 //
 // Suspicion starts one heartbeat before the timeout expires, so that the
 // pre-votes have arrived everywhere by the time that a candidate may run.

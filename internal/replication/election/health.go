@@ -60,7 +60,7 @@ type Service struct {
 	WaitPercent int
 }
 
-// Health measures the latency that a voter's own machine would add to a payment (E14).
+// Health measures the latency that a voter's own machine would add to a payment (F8).
 type Health struct {
 	service           Service
 	syncLag, applyLag LagMeter

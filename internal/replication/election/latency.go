@@ -6,7 +6,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// This file measures the latency that each voter would have as the primary (E14, E16).
+// This file measures the latency that each voter would have as the primary (F8, F9).
 
 // ObserveDisk follows every input, so that a lag is not rounded to ticks.
 func (e *Elector) ObserveDisk(now time.Duration, last gtid.Sequence, progress DiskProgress) {

@@ -80,7 +80,7 @@ func (e *Elector) tickLeader(v *View, elapsed time.Duration, service Service, ac
 }
 
 // awaitsSlowWrites reports whether the oldest heartbeat or frame lacks only members that
-// are in a slow write. A successor would need their disks too, and an election costs more writes (E16).
+// are in a slow write. A successor would need their disks too, and an election costs more writes (F9).
 func (e *Elector) awaitsSlowWrites(v *View, leadership Leadership) bool {
 	isWriting := func(member durability.Member) bool {
 		if member.ID == v.getID() {

@@ -8,8 +8,8 @@ import (
 )
 
 // ChooseOrigin returns the origin's configuration for a shard that has a history,
-// and whether the introduced voters would win the first election by it (E13).
-// That election revokes the record's primary and finds all that it committed (E7).
+// and whether the introduced voters would win the first election by it (S7).
+// That election revokes the record's primary and finds all that it committed (F4).
 func ChooseOrigin(record shard.Record, introduced []durability.Member) (configuration durability.Configuration, isReady bool) {
 	membership := record.GetMembership()
 	return membership.Current, membership.IsWonBy(func(member durability.Member) bool {

@@ -13,13 +13,13 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// This file model-checks E13 for a shard of format version 1. That version's election
+// This file model-checks S7 for a shard of format version 1. That version's election
 // through the store is a model, whose voters restart on this build one by one, at any
 // step. The origin and the first election are the production code.
 
 var (
-	modelVoterCount = flag.Int("model-voter-count", 3, "number of voters in the model of E13, at most 4")
-	modelEpochCount = flag.Int("model-epoch-count", 2, "number of epochs that the store allocates in the model of E13")
+	modelVoterCount = flag.Int("model-voter-count", 3, "number of voters in the model of S7, at most 4")
+	modelEpochCount = flag.Int("model-epoch-count", 2, "number of epochs that the store allocates in the model of S7")
 )
 
 const (

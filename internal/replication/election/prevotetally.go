@@ -7,7 +7,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 )
 
-// PreVotes collects the voters that suspect the leader (E9). Nobody raises a
+// PreVotes collects the voters that suspect the leader (F7). Nobody raises a
 // promise until they could win, so a voter with a bad link disturbs nothing.
 type PreVotes struct {
 	ballots   Tally

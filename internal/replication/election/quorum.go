@@ -6,7 +6,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// QuorumMonitor measures how long a leader waits for its followers (E9).
+// QuorumMonitor measures how long a leader waits for its followers (F7).
 type QuorumMonitor struct {
 	commitLag, roundLag LagMeter
 	// silence began after the tick at answeredAt. It leaves out the leader's own stalls.

@@ -42,7 +42,7 @@ type Succession struct {
 	KeepsTies bool
 }
 
-// RankSuccessors orders successors, the best first (E9). Failovers, switchovers,
+// RankSuccessors orders successors, the best first (F7). Failovers, switchovers,
 // a slow primary and the planner all choose by it.
 func (s Succession) RankSuccessors(successors []Successor) {
 	minStalledPercent := 100
@@ -88,7 +88,7 @@ func countTrue(condition bool) int {
 
 // GetNextEpoch returns the epoch in which a candidate runs, given the highest known one,
 // its rank and its index among the voters. The best-ranked of racing candidates gets the
-// highest. Those that claim the same rank still differ, so they split no vote (E9).
+// highest. Those that claim the same rank still differ, so they split no vote (F7).
 func GetNextEpoch(highest gtid.Epoch, rank, voterIndex int) gtid.Epoch {
 	const rankCount, indexCount = 2, 8
 	const stride = rankCount * indexCount

@@ -9,7 +9,7 @@ import (
 // Unavailable is the latency of what does not answer.
 const Unavailable = time.Hour
 
-// RoundTrips holds the results of a voter's latest series of pings (E14).
+// RoundTrips holds the results of a voter's latest series of pings (F8).
 type RoundTrips struct {
 	links               map[string]*link
 	startedAt, pingedAt time.Duration

@@ -31,7 +31,7 @@ type Performance struct {
 	ProcessorTime time.Duration
 }
 
-// SlownessMonitor decides when a primary has been slow for long enough to give up its role (E14).
+// SlownessMonitor decides when a primary has been slow for long enough to give up its role (F8).
 //
 // The cause may follow the role. So the successor of a slow primary stays for a
 // minimum duration unless it has proved to be fast, and each further one twice as long.

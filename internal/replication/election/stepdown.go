@@ -14,12 +14,12 @@ type stepDownReason uint8
 const (
 	reasonNone stepDownReason = iota
 
-	// For these it asks the voters for a failover, and they choose the successor (E9).
+	// For these it asks the voters for a failover, and they choose the successor (F7).
 	reasonNoQuorum     // it hears no quorum
 	reasonBlocked      // it cannot commit
 	reasonTransferLate // it is slow, and its target has not run
 
-	// For these it asks a target to run (E14). The first two name the primary itself.
+	// For these it asks a target to run (F8). The first two name the primary itself.
 	reasonHigherPromise    // a promise to a failed candidate keeps a node from following
 	reasonFailedSwitchover // a switchover's target has not run, and still could
 	reasonNotVoter         // it was elected on an older plan than its present one

@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// rankSuccessors returns the nodes that could lead with voters, the best first (E9).
+// rankSuccessors returns the nodes that could lead with voters, the best first (F7).
 // describe adds what the caller has heard from each, or returns false to leave it out.
 func rankSuccessors(v *View, voters []durability.Member, describe func(*Successor) bool) []Successor {
 	childCounts := map[string]int{}

@@ -12,7 +12,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// Voter is a process, and the earlier incarnations that it answers for (E12).
+// Voter is a process, and the earlier incarnations that it answers for (D10).
 type Voter struct {
 	Member    durability.Member
 	Inherited []string `cbor:",omitempty"`
@@ -33,7 +33,7 @@ type Ballot struct {
 	IsRestarted bool
 	Penalty     CandidatePenalty `cbor:"Handicap"`
 	Condition   Condition        `cbor:",omitempty"`
-	// KnownCommit is the latest GTID that a mark store has reported as committed to a restarted voter (E12).
+	// KnownCommit is the latest GTID that a mark store has reported as committed to a restarted voter (D10).
 	KnownCommit gtid.GTID `cbor:",omitzero"`
 	// Membership is the one in force at the end of Log. The receiver sets it.
 	Membership durability.Membership `cbor:"-"`
@@ -82,7 +82,7 @@ func (t Tally) ListMembers() []durability.Member {
 }
 
 // KeepIncarnations returns configuration with each voter under the first incarnation in
-// members that it answers for. Epochs that never commit then add no incarnation to a log (E8).
+// members that it answers for. Epochs that never commit then add no incarnation to a log (F5).
 func (t Tally) KeepIncarnations(configuration durability.Configuration, members []durability.Member) durability.Configuration {
 	configuration.AckSet = slices.Clone(configuration.AckSet)
 	for _, ballot := range t {
@@ -100,7 +100,7 @@ func (t Tally) FindMostAdvanced() Ballot {
 }
 
 // FindWinningLog returns a log that holds every committed frame: the most
-// advanced one among votes that win by that log's membership (E7).
+// advanced one among votes that win by that log's membership (F4).
 //
 // Ignoring a vote is always safe, since it could have been lost. That keeps a
 // log from deciding if its voter counts nowhere, or its membership lacks votes.
@@ -110,7 +110,7 @@ func (t Tally) FindWinningLog() (Ballot, bool) {
 	}
 	for votes := t.Filter(isMember); len(votes) > 0; {
 		best := votes.FindMostAdvanced()
-		// Votes can win without a committed frame only if a disk was rolled back (E12).
+		// Votes can win without a committed frame only if a disk was rolled back (D10).
 		counted := votes.Filter(func(vote Ballot) bool { return vote.KnownCommit.Compare(best.Log.History.Last()) <= 0 })
 		if best.Membership.IsWonBy(counted.Includes) {
 			return best, true

@@ -6,7 +6,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// This file moves the primary role away from a node to which clients cannot connect (E14).
+// This file moves the primary role away from a node to which clients cannot connect (F8).
 
 // unreachableReports is what a primary has heard of such clients.
 type unreachableReports struct {

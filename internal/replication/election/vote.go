@@ -24,7 +24,7 @@ type Promise struct {
 	campaign *Campaign
 }
 
-// HandleVoteRequest votes only by raising the promise, and so once in each epoch (E6).
+// HandleVoteRequest votes only by raising the promise, and so once in each epoch (F2).
 func (e *Elector) HandleVoteRequest(v *View, candidate string, request VoteRequest) (actions Actions) {
 	if request.Epoch.Generation() > v.OriginEpoch.Generation() {
 		return actions // Only an operator's recovery starts a generation, and it makes a new origin (S3).
@@ -101,7 +101,7 @@ func (e *Elector) getVoteRequestInterval() time.Duration {
 	return min(e.backoff.Scale(e.timeouts.ElectionTimeout/HeartbeatsPerTimeout, requestInterval), requestInterval)
 }
 
-// isCampaignAwaitingDisks reports whether a vote that the campaign lacks waits for a slow write (E16).
+// isCampaignAwaitingDisks reports whether a vote that the campaign lacks waits for a slow write (F9).
 // A candidate whose own disk is slow first gives the others a turn.
 func (e *Elector) isCampaignAwaitingDisks(v *View, isCopying bool) bool {
 	if e.disk.IsInSlowWrite(v.Now) {

@@ -1,5 +1,5 @@
 // Package hostmark keeps a node's own mark in its machine's memory. The mark outlives the
-// process, and no snapshot of a disk contains it, so it proves a rollback of the data directory (E15).
+// process, and no snapshot of a disk contains it, so it proves a rollback of the data directory (D11).
 package hostmark
 
 import (

@@ -18,7 +18,7 @@ const (
 )
 
 // answers collects the answers that a restarted voter needs before it may
-// answer for its predecessors (E12).
+// answer for its predecessors (D10).
 type answers struct {
 	// self is the restarted voter.
 	self      shard.Peer
@@ -73,7 +73,7 @@ func (a *answers) isComplete(now time.Duration, peers []shard.Peer, members []du
 }
 
 // hasAllRegions reports whether most nodes of each other region have answered.
-// They would know of a forced failover that this region's store has missed (E13).
+// They would know of a forced failover that this region's store has missed (S7).
 func (a *answers) hasAllRegions(peers []shard.Peer) bool {
 	margins := map[string]int{}
 	for _, peer := range peers {

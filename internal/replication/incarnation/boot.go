@@ -52,7 +52,7 @@ func (t *Tracker) AdvanceBoot(view View) Actions {
 	case state.Election == nil:
 		a.ReadsStore = t.boot.request.TryAcquire(view.Now, t.options.StoreTimeout)
 	case t.options.OwnsIncarnation && t.findLocalStateLoss(*state) == "" && !LacksDamagedFrames(*state):
-		// The disk of a running process was not rolled back, so no watermark store needs to check it (E10).
+		// The disk of a running process was not rolled back, so no watermark store needs to check it (D8).
 		t.joinOrigin(&a, t.log.Last().Epoch)
 	default:
 		t.startIncarnation(&a, t.findLocalStateLoss(*state))
@@ -95,7 +95,7 @@ func (t *Tracker) joinOrigin(a *Actions, lastEpoch gtid.Epoch) {
 }
 
 // startIncarnation gives this process its own identity. Unless the disk has lost
-// state, it records the last process as a predecessor (E10).
+// state, it records the last process as a predecessor (D8).
 func (t *Tracker) startIncarnation(a *Actions, stateLoss string) {
 	state := &a.State
 	lastEpoch := max(t.log.Last().Epoch, state.EndBeforeDamage.Epoch)
@@ -120,7 +120,7 @@ func (t *Tracker) startIncarnation(a *Actions, stateLoss string) {
 	}
 }
 
-// describeLastProcess returns what the last process left on the disk, before any damage or snapshot (D7, E10).
+// describeLastProcess returns what the last process left on the disk, before any damage or snapshot (D7, D8).
 func (t *Tracker) describeLastProcess(state shard.DurableState, lastEpoch gtid.Epoch) shard.Predecessor {
 	last := gtid.Max(t.getSealedEnd(state), state.EndBeforeDamage)
 	if end := state.EndBeforeRefill; end != nil {
@@ -131,7 +131,7 @@ func (t *Tracker) describeLastProcess(state shard.DurableState, lastEpoch gtid.E
 }
 
 // getSealedEnd returns the end of the log with which the node would vote (D6). A watermark beyond it
-// proves a rollback to the middle of a sync, even though the disk has the frames (E12).
+// proves a rollback to the middle of a sync, even though the disk has the frames (D10).
 func (t *Tracker) getSealedEnd(state shard.DurableState) gtid.GTID {
 	last := t.log.Last().GTID
 	if from := state.UnsealedFrom; from > 0 && from <= last.Sequence {
@@ -142,7 +142,7 @@ func (t *Tracker) getSealedEnd(state shard.DurableState) gtid.GTID {
 }
 
 // resumeIncarnation keeps the identity by which a record without an origin names
-// this node, unless the disk has lost state. No process votes or acknowledges without an origin (E13).
+// this node, unless the disk has lost state. No process votes or acknowledges without an origin (S7).
 func (t *Tracker) resumeIncarnation(a *Actions, lastBoot shard.BootRecord, stateLoss string) {
 	t.boot.phase, a.State.SnapshotFrom, a.State.EndBeforeRefill = bootSaving, 0, nil
 	a.State.BootCounter = max(a.State.BootCounter, lastBoot.BootCounter) + 1

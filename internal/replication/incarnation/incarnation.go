@@ -89,7 +89,7 @@ func New(options Options) *Tracker {
 	return &Tracker{options: options, log: options.Log, address: address{owners: map[string]string{}}}
 }
 
-// Reset starts afresh from state, whose origin is new to this process. The predecessors must be inherited again (E13).
+// Reset starts afresh from state, whose origin is new to this process. The predecessors must be inherited again (S7).
 func (t *Tracker) Reset(state *shard.ElectionState) {
 	t.store, t.inheritance = watermarkStore{watermarks: &state.Marks, verifiedCommit: state.VerifiedCommit}, inheritance{}
 }

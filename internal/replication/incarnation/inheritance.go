@@ -14,7 +14,7 @@ import (
 // maxQueryInterval bounds the growing interval between a restarted voter's queries.
 const maxQueryInterval = 2 * time.Second
 
-// Query asks a watermark store for its watermarks, on behalf of the sender's Incarnation (E12).
+// Query asks a watermark store for its watermarks, on behalf of the sender's Incarnation (D10).
 type Query struct{ Incarnation string }
 
 // Report answers a Query.
@@ -27,10 +27,10 @@ type Report struct {
 	Commit gtid.GTID `cbor:",omitzero"`
 }
 
-// inheritance is a restarted voter's check, by the watermark stores, that its disk has lost nothing (E12).
+// inheritance is a restarted voter's check, by the watermark stores, that its disk has lost nothing (D10).
 type inheritance struct {
 	answers answers
-	// refusedBy describes a watermark store that knows a later generation, or "" (E13).
+	// refusedBy describes a watermark store that knows a later generation, or "" (S7).
 	refusedBy string
 	// knownCommit is the highest Report.Commit. It is up to 2 s newer than any watermark.
 	knownCommit gtid.GTID
@@ -40,7 +40,7 @@ type inheritance struct {
 	askNodes, askStore pacing.Pacer
 }
 
-// ListInherited returns the predecessors that this process votes and acknowledges for (E12).
+// ListInherited returns the predecessors that this process votes and acknowledges for (D10).
 func (t *Tracker) ListInherited() []string { return t.inheritance.inherited }
 
 // AwaitsWatermarks reports whether this voter has inherited without the answer of node id, which may still disprove its disk.
@@ -48,7 +48,7 @@ func (t *Tracker) AwaitsWatermarks(id string) bool {
 	return len(t.inheritance.inherited) > 0 && !t.inheritance.answers.hasAnswered(id)
 }
 
-// RefuseInheritance reports that the watermark store of that description knows a later generation (E13).
+// RefuseInheritance reports that the watermark store of that description knows a later generation (S7).
 func (t *Tracker) RefuseInheritance(description string) { t.inheritance.refusedBy = description }
 
 // AnswerQuery returns what this node has recorded.
@@ -68,7 +68,7 @@ func (t *Tracker) HandleReport(view View, from string, report Report) (a Actions
 }
 
 // HandleStoredWatermarks takes the store's answer. It counts only if the store has held the watermarks
-// all along, or a primary has rewritten them since it was rebuilt (S3, E13).
+// all along, or a primary has rewritten them since it was rebuilt (S3, S7).
 func (t *Tracker) HandleStoredWatermarks(view View, stored shard.BootView) Actions {
 	record, origin := stored.Record, view.State.Election.Origin
 	if record.Epoch.Generation() > origin.Epoch.Generation() {
@@ -113,7 +113,7 @@ func (t *Tracker) AdvanceInheritance(view View, isHistoryCurrent bool) Actions {
 	return a
 }
 
-// GetMinElectedEnd returns the GTID that a log must reach for this voter's vote to count for it (D7, E12).
+// GetMinElectedEnd returns the GTID that a log must reach for this voter's vote to count for it (D7, D10).
 func (t *Tracker) GetMinElectedEnd(view View) (end gtid.GTID) {
 	if len(t.inheritance.inherited) == 0 {
 		return end

@@ -10,7 +10,7 @@ import (
 // maxUnnamedCount bounds the predecessors that this log's membership does not name. Another log's may.
 const maxUnnamedCount = 64
 
-// addPredecessor returns the predecessors of state, followed by latest (E10).
+// addPredecessor returns the predecessors of state, followed by latest (D8).
 // After many starts it drops the oldest that is not among members.
 //
 // If latest inherited the others, it voted and acknowledged for them, so they take
@@ -36,7 +36,7 @@ func addPredecessor(state shard.ElectionState, latest shard.Predecessor, members
 }
 
 // countRolledBack returns how many of self's predecessors, from the oldest, marks
-// prove to have lost durable state (E12).
+// prove to have lost durable state (D10).
 func countRolledBack(self durability.Member, predecessors []shard.Predecessor, marks shard.Marks) (count int) {
 	markCount := 0
 	for _, mark := range marks {

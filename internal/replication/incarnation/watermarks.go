@@ -9,10 +9,10 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// WatermarkInterval paces the spreading and saving of watermarks (E11).
+// WatermarkInterval paces the spreading and saving of watermarks (D9).
 const WatermarkInterval = time.Second
 
-// watermarkStore holds what this node has recorded of all voters (E11).
+// watermarkStore holds what this node has recorded of all voters (D9).
 type watermarkStore struct {
 	// watermarks is shared with the streams to children, and so replaced rather than modified.
 	watermarks *shard.Marks
@@ -44,7 +44,7 @@ func (s *watermarkStore) flush(now time.Duration, state *shard.ElectionState) *s
 // GetWatermarks returns all that the node has recorded, or nil without an origin. The pointer changes with the contents.
 func (t *Tracker) GetWatermarks() *shard.Marks { return t.store.watermarks }
 
-// ObserveWatermarks records watermarks, and erases the predecessors that they exceed (E11, E12).
+// ObserveWatermarks records watermarks, and erases the predecessors that they exceed (D9, D10).
 func (t *Tracker) ObserveWatermarks(view View, watermarks shard.Marks) Actions {
 	a := Actions{State: view.State}
 	t.eraseRolledBack(&a, watermarks)
@@ -55,7 +55,7 @@ func (t *Tracker) ObserveWatermarks(view View, watermarks shard.Marks) Actions {
 }
 
 // AdvanceLocalWatermark returns the watermark for the machine's memory, if what is durable has changed. The caller
-// must store it between reading what is durable and letting that count (E15). saved is the state on disk.
+// must store it between reading what is durable and letting that count (D11). saved is the state on disk.
 func (t *Tracker) AdvanceLocalWatermark(saved *shard.DurableState) (watermark shard.Mark, isNew bool) {
 	reached := gtid.GTID{Epoch: saved.PromisedEpoch, Sequence: t.log.Synced()}
 	if reached == t.lastLocal {
@@ -65,7 +65,7 @@ func (t *Tracker) AdvanceLocalWatermark(saved *shard.DurableState) (watermark sh
 }
 
 // AdvanceVerifiedCommit returns a local watermark with the verified commit, if that has advanced. The next process needs it,
-// since no primary may be left to verify its log (E12). A voter's does too: an election may win without its vote.
+// since no primary may be left to verify its log (D10). A voter's does too: an election may win without its vote.
 func (t *Tracker) AdvanceVerifiedCommit(view View) (watermark shard.Mark, isNew bool) {
 	if !view.IsVerified || !t.store.raiseVerifiedCommit(t.GetKnownCommit(view)) {
 		return watermark, false

@@ -8,7 +8,7 @@ import (
 )
 
 // spare is an open connection to another voter that awaits its subscription.
-// It takes the TCP and TLS handshakes out of a failover (E6).
+// It takes the TCP and TLS handshakes out of a failover (F2).
 type spare struct {
 	*connection
 	close context.CancelFunc

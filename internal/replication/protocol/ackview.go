@@ -11,7 +11,7 @@ import (
 
 // This file describes the voters to ackset.Choose: a winner by their votes, and a primary by their acknowledgements.
 
-// chooseFirstConfiguration returns the configuration with which a winner starts its epoch (E8).
+// chooseFirstConfiguration returns the configuration with which a winner starts its epoch (F5).
 func (r *Replica) chooseFirstConfiguration() durability.Configuration {
 	c, current := r.elector.GetCampaign(), r.membership.Current
 	best := c.Votes.FindMostAdvanced()
@@ -40,7 +40,7 @@ func (r *Replica) chooseFirstConfiguration() durability.Configuration {
 }
 
 // planChange returns the change to the best configuration that the followers
-// allow (A1), or nil. Its quorums must be caught up, since commits wait for them (E2).
+// allow (A1), or nil. Its quorums must be caught up, since commits wait for them (A4).
 func (r *Replica) planChange() *durability.Membership {
 	chosen, found := ackset.Choose(r.buildAckSetView(r.classifyFollowers(), func(durability.Member) ackset.State { return ackset.StateFailed }))
 	_, source := r.chooseRule()
@@ -72,7 +72,7 @@ func (r *Replica) classifyFollowers() []ackset.Voter {
 }
 
 // buildAckSetView names each node by the first of these that exists: an observed process that has not failed,
-// its member of the ack set, any observed process, and the last incarnation that the marks know (E11).
+// its member of the ack set, any observed process, and the last incarnation that the marks know (D9).
 // classifyMember returns the state of a member for which no observed process answers.
 func (r *Replica) buildAckSetView(observed []ackset.Voter, classifyMember func(durability.Member) ackset.State) ackset.View {
 	view := ackset.View{Requirements: r.getRequirements(), Primary: r.getMember()}

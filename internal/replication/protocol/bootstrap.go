@@ -8,7 +8,7 @@ import (
 )
 
 // bootstrapper collects the voters that can give an origin to a shard without one
-// (E13): a new shard, one after a forced failover, or a stopped one of format version 1.
+// (S7): a new shard, one after a forced failover, or a stopped one of format version 1.
 type bootstrapper struct {
 	introductions   []Introduction
 	introduce, swap pacer

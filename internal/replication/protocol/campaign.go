@@ -9,7 +9,7 @@ import (
 	"example.com/cascade/internal/replication/election"
 )
 
-// This file takes a candidate from its votes to its first frame (E7, E8).
+// This file takes a candidate from its votes to its first frame (F4, F5).
 
 func (r *Replica) isCampaigning(epoch gtid.Epoch) bool {
 	c := r.elector.GetCampaign()
@@ -28,7 +28,7 @@ func (r *Replica) handleVote(from string, vote Vote) {
 			clock.RaiseLatest(time.Unix(0, vote.SteadyUnixNano))
 		}
 		// The candidate's own vote is marked only if it wins. The mark of an epoch that
-		// no voter knows could outlive this disk, and would then disprove its replacement (E12).
+		// no voter knows could outlive this disk, and would then disprove its replacement (D10).
 		if from != r.options.ID {
 			r.observeWatermarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
 		}
@@ -60,7 +60,7 @@ func (r *Replica) advanceCampaign() {
 	}
 }
 
-// chooseLog returns the log to lead with, once the votes win and could satisfy the rule (E7).
+// chooseLog returns the log to lead with, once the votes win and could satisfy the rule (F4).
 func (r *Replica) chooseLog(c *election.Campaign) (election.Ballot, bool) {
 	voters := c.Votes.ListMembers()
 	best, verdict := c.ChooseLog(r.clock.now, r.getMember(), r.isViable(r.newConfiguration(r.options.ID, voters)), len(r.listMissingMembers(voters)) == 0)

@@ -53,9 +53,9 @@ func (q LogQuery) Compare(owner string, log Log) LogReport {
 		case err != nil && voter.Position.Sequence < log.Base() && (!q.hasUnverifiedBase || voter.Position.Sequence <= q.verifiedSequence):
 			// Only frames that have matched a primary's history are purged (T6), except after damage.
 		case err != nil && voter.Position.Epoch < log.Last().Epoch:
-			// The election of the log's last epoch gave it every committed frame of older ones (E7).
+			// The election of the log's last epoch gave it every committed frame of older ones (F4).
 		case err != nil && q.isChosenByRecovery:
-			// No other log can win the first election of the origin (E13).
+			// No other log can win the first election of the origin (S7).
 		case err != nil:
 			return LogReport{Epoch: q.Epoch, Conflicts: []string{owner}}
 		case !isContained:

@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/replication/tree"
 )
 
-// logCopy is a winning candidate's adoption of the chosen log (E8). It exists
+// logCopy is a winning candidate's adoption of the chosen log (F5). It exists
 // only while the candidate's epoch is the promised one.
 type logCopy struct {
 	source string

@@ -13,7 +13,7 @@ const unconfirmedAddressDetail = "no message has reached this process at its nod
 // awaitsAddress reports whether this voter must stay out, since it may be a clone.
 func (r *Replica) awaitsAddress() bool { return !r.incarnation.HasAddress() && r.isVoter() }
 
-// advanceAddressProbe asks the other voters for a message. Every node answers one that has no origin (E13).
+// advanceAddressProbe asks the other voters for a message. Every node answers one that has no origin (S7).
 func (r *Replica) advanceAddressProbe() {
 	if !r.awaitsAddress() || !r.incarnation.TryProbeAddress(r.clock.now) {
 		return

@@ -22,7 +22,7 @@ type Log interface {
 	Base() gtid.Sequence
 	// SetVerified reports whether the log has matched a primary's history.
 	SetVerified(bool)
-	// SetVerifiedCommit takes a commit for the next sync to seal, and GetVerifiedCommit returns the last sealed one (E12).
+	// SetVerifiedCommit takes a commit for the next sync to seal, and GetVerifiedCommit returns the last sealed one (D10).
 	SetVerifiedCommit(gtid.GTID)
 	GetVerifiedCommit() gtid.GTID
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
@@ -47,7 +47,7 @@ type Effects interface {
 
 	// SaveState makes state durable, then calls HandleStateSaved.
 	SaveState(state shard.DurableState)
-	// SaveHostMark has put mark into the machine's memory, outside the process, when it returns (E15).
+	// SaveHostMark has put mark into the machine's memory, outside the process, when it returns (D11).
 	SaveHostMark(mark shard.Mark)
 	// TruncateLog durably discards the frames after sequence, keeping them for
 	// audit, then calls HandleTruncated.
@@ -65,7 +65,7 @@ type Effects interface {
 	// SwapShard replaces the record if its revision is still the argument's,
 	// and passes the current one to HandleRecord.
 	SwapShard(shard.Record)
-	// RaiseMarks merges marks into the stored ones, if the store is the one that they name (E11).
+	// RaiseMarks merges marks into the stored ones, if the store is the one that they name (D9).
 	RaiseMarks(marks shard.StoredMarks)
 
 	tree.Transport

@@ -27,7 +27,7 @@ func (r *Replica) startElector() {
 	}
 }
 
-// loadMembership follows each change of the log's last configuration frame (E1).
+// loadMembership follows each change of the log's last configuration frame (A3).
 func (r *Replica) loadMembership() {
 	log := r.log.Checkpoint()
 	membership, err := r.getOrigin().GetMembership(log)
@@ -38,7 +38,7 @@ func (r *Replica) loadMembership() {
 	r.followLeader(membership.Current.Primary, membership.Epoch)
 }
 
-// isMembershipFinal reports whether the last change is complete and committed (E4).
+// isMembershipFinal reports whether the last change is complete and committed (A6).
 func (r *Replica) isMembershipFinal() bool {
 	return len(r.membership.Previous) == 0 && r.commit >= r.membershipFrame.end
 }

@@ -44,7 +44,7 @@ func (f *follower) isWithinLag(now time.Duration) bool {
 }
 
 // followers holds one follower for each node, with only the progress that it
-// has acknowledged in this epoch (E3).
+// has acknowledged in this epoch (A5).
 type followers []*follower
 
 // find returns the follower that answers for member, or nil.

@@ -88,7 +88,7 @@ func (r *Replica) observeWatermarks(watermarks shard.Marks) {
 	r.applyIncarnation(r.incarnation.ObserveWatermarks(r.getIncarnationView(), watermarks))
 }
 
-// saveLocalWatermark must run between reading what is durable and letting it count (E15).
+// saveLocalWatermark must run between reading what is durable and letting it count (D11).
 func (r *Replica) saveLocalWatermark() {
 	if watermark, isNew := r.incarnation.AdvanceLocalWatermark(&r.stateWriter.saved); isNew {
 		r.effects.SaveHostMark(watermark)
@@ -102,7 +102,7 @@ func (r *Replica) recordVerifiedCommit() {
 	}
 }
 
-// recordProgress turns what the leader has counted into marks (E11).
+// recordProgress turns what the leader has counted into marks (D9).
 func (r *Replica) recordProgress() {
 	l := r.leadership
 	if l == nil {

@@ -75,14 +75,14 @@ func (r *Replica) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error
 }
 
 // isPrimary reports whether this node may execute requests. It
-// ships them right behind its first frame (E8).
+// ships them right behind its first frame (F5).
 func (r *Replica) isPrimary() bool {
 	return r.leadership != nil
 }
 
 func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.elector.IsTransferring() }
 
-// startEpoch appends the first frame of the promised epoch (E8).
+// startEpoch appends the first frame of the promised epoch (F5).
 func (r *Replica) startEpoch(first durability.Membership) {
 	epoch := r.state.PromisedEpoch
 	r.appendMembership(first)

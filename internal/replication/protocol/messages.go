@@ -35,7 +35,7 @@ type Message struct {
 }
 
 // IsOpenToReplicas reports whether a relay or reader may send the message. Each
-// is a mark store (E12, E13), and its PreVote only makes its promise known.
+// is a mark store (D10, S7), and its PreVote only makes its promise known.
 func (m Message) IsOpenToReplicas() bool {
 	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, PreVote: m.PreVote}
 }
@@ -44,10 +44,10 @@ func (m Message) isPartOfElection() bool {
 	return m.PreVote != nil || m.VoteRequest != nil || m.Vote != nil
 }
 
-// Heartbeat says that the leader of Epoch is running. It shares no queue with frames (E9).
+// Heartbeat says that the leader of Epoch is running. It shares no queue with frames (F7).
 type Heartbeat struct{ Epoch gtid.Epoch }
 
-// Vote reports a durable promise and the synced log behind it (E6).
+// Vote reports a durable promise and the synced log behind it (F2).
 type Vote struct {
 	election.Ballot
 	// Candidate is the incarnation that asked.
@@ -58,7 +58,7 @@ type Vote struct {
 	SteadyUnixNano int64 `cbor:",omitempty"`
 }
 
-// Introduction says that Member has seen the record of Revision, which has no origin (E13).
+// Introduction says that Member has seen the record of Revision, which has no origin (S7).
 type Introduction struct {
 	Revision int64
 	Member   durability.Member

@@ -13,7 +13,7 @@ func (r *Replica) getOrigin() *shard.Origin {
 }
 
 // reconcileOrigin brings whichever of this node and a message's sender has
-// the older origin up to date, and reports whether the message is valid here (S3, E13).
+// the older origin up to date, and reports whether the message is valid here (S3, S7).
 func (r *Replica) reconcileOrigin(from string, message Message) bool {
 	switch origin := message.Origin; {
 	case origin == nil || origin.Epoch < r.store.record.Epoch:
@@ -63,7 +63,7 @@ func (r *Replica) forgetVerification() {
 	r.log.SetVerified(false)
 }
 
-// AdoptStore makes a node that has an origin trust the rebuilt store storeID (E13).
+// AdoptStore makes a node that has an origin trust the rebuilt store storeID (S7).
 func (r *Replica) AdoptStore(storeID string) {
 	if r.getOrigin() != nil {
 		r.adoptStore(storeID)

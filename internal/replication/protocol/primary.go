@@ -16,7 +16,7 @@ type primaryState struct {
 	plan, publish pacer
 }
 
-// becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
+// becomePrimary appends the epoch's first frame, behind which requests may follow at once (F5).
 func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	next := r.changeMembership(r.chooseFirstConfiguration())
@@ -29,7 +29,7 @@ func (r *Replica) becomePrimary() {
 	r.announceToAll()
 }
 
-// advancePrimary advances the commit sequence and the confirmed round (E3).
+// advancePrimary advances the commit sequence and the confirmed round (A5).
 func (r *Replica) advancePrimary() {
 	l := r.leadership
 	// An epoch may start with too few members, while the others catch up (A1).
@@ -83,7 +83,7 @@ func (r *Replica) needsControlFrame() bool {
 	return r.leadership != nil && !r.elector.IsTransferring() && (r.canFinalize() || r.primary.next != nil)
 }
 
-// appendNextMembership appends the frame that needsControlFrame asks for (E2, E4).
+// appendNextMembership appends the frame that needsControlFrame asks for (A4, A6).
 func (r *Replica) appendNextMembership() {
 	next := r.membership.Finalize()
 	if !r.canFinalize() {

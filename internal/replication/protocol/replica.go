@@ -265,7 +265,7 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.LogQuery != nil:
 		r.handleLogQuery(from, *message.LogQuery)
 	case message.isPartOfElection() && r.incarnation.AwaitsWatermarks(from):
-		r.sendWatermarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
+		r.sendWatermarkQuery(from) // Its marks may disprove this disk (D10). It repeats the message.
 	case message.isPartOfElection() && len(r.ListInherited()) > 0 && r.isVoter() && !r.requestPeerCheck(from):
 		// The sender repeats the message (G4).
 	case message.PreVote != nil:
@@ -329,7 +329,7 @@ func (r *Replica) observeRecord(record shard.Record) {
 }
 
 // raisePromise stops everything that this node does on behalf of epochs below
-// epoch (C2, C5, E6).
+// epoch (C2, C5, F2).
 func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	if epoch <= r.state.PromisedEpoch {
 		return

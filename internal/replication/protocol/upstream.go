@@ -49,7 +49,7 @@ func (r *Replica) getPlannedSource() tree.Source {
 	return planned
 }
 
-// acknowledge reports the synced log to the leader once the promise is durable too (C2).
+// acknowledge reports the synced log to the leader once the promise is durable too (C3).
 func (r *Replica) acknowledge() {
 	switch {
 	case !r.isLogSealed():

@@ -3,7 +3,7 @@ package protocol
 // maxVoteFramesSize bounds the frames in a vote: about 25 ms of payments at peak load.
 const maxVoteFramesSize = 256 << 10
 
-// advanceVote replies once the promise and the log are durable (E6).
+// advanceVote replies once the promise and the log are durable (F2).
 func (r *Replica) advanceVote() {
 	v := r.elector.GetVote()
 	if !v.IsPending || !r.isPromiseSaved() || r.logTasks.truncation != nil || r.log.Synced() < r.log.Last().Sequence {

@@ -62,7 +62,7 @@ func (d Donor) isStorageSealed() bool {
 	return (d.State.UnsealedFrom == 0 || d.State.UnsealedFrom > d.Applied.Sequence) && !d.State.HasUnverifiedBase
 }
 
-// isVerifiedFor reports whether an earlier process has verified the donor's log and storage (E12), since
+// isVerifiedFor reports whether an earlier process has verified the donor's log and storage (D10), since
 // the origin that the receiver has too. No forced failover that the receiver knows of can then have lost it.
 func (d Donor) isVerifiedFor(kept *KeptLog) bool {
 	if kept == nil || kept.OriginEpoch == nil || d.State.Election == nil || d.State.Errant || d.State.Incarnation == "" {

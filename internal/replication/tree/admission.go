@@ -33,7 +33,7 @@ func (ds *Downstreams) Review(now time.Duration, view *DownstreamView) (admissio
 			// link. A voter does not wait, since a failover may need its search to end.
 			ds.deferChild(now, d)
 		case d.Mode == ModeTail && view.IsCandidate && d.Epoch == view.PromisedEpoch:
-			// The voter subscribed as it voted (E6).
+			// The voter subscribed as it voted (F2).
 		case d.Mode == ModeCommitted && view.NeedsSnapshot:
 			reason := RefusalRebuilding
 			if ds.options.IsRebuildBlocked != nil && ds.options.IsRebuildBlocked() {
@@ -121,7 +121,7 @@ func (ds *Downstreams) shouldRedirect(d *downstream, view *DownstreamView) bool 
 	return isReturning && d.Log.Position().Sequence+ds.options.MaxTailBacklog < view.Commit
 }
 
-// mayCount reports whether d's child is in the ack set, or may inherit a member of it (E12).
+// mayCount reports whether d's child is in the ack set, or may inherit a member of it (D10).
 func (l *Leadership) mayCount(d *downstream) bool {
 	voter := election.Voter{Member: d.Child, Inherited: d.Predecessors}
 	return slices.ContainsFunc(l.Membership.ListMembers(), voter.AnswersFor)

@@ -46,7 +46,7 @@ type Subscription struct {
 	IsStandby bool
 	// Clock is the child's clock when it subscribed (T7).
 	Clock Instant `cbor:",omitempty"`
-	// Predecessors lists the incarnations that the child may inherit, oldest first (E12).
+	// Predecessors lists the incarnations that the child may inherit, oldest first (D10).
 	Predecessors []string `cbor:",omitempty"`
 }
 
@@ -86,9 +86,9 @@ type ParentState struct {
 	// HasClock is always true. Without it, a build of format version 2 ignores CurrentAt.
 	HasClock     bool          `cbor:"8,keyasint,omitempty"`
 	ClockSamples []ClockSample `cbor:"-"`
-	// Timeout is the silence after which voters replace the leader (E9). A build of format version 2 states none.
+	// Timeout is the silence after which voters replace the leader (F7). A build of format version 2 states none.
 	Timeout time.Duration `cbor:"15,keyasint,omitempty"`
-	// Marks are the parent's (E11). A Shipper sends them only when the pointer changes.
+	// Marks are the parent's (D9). A Shipper sends them only when the pointer changes.
 	Marks *shard.Marks `cbor:"18,keyasint,omitempty"`
 }
 
@@ -108,7 +108,7 @@ type Ack struct {
 	Penalty election.CandidatePenalty `cbor:"3,keyasint,omitempty"`
 	// Clock is a recent reading of the child's clock (T7).
 	Clock Instant `cbor:"4,keyasint,omitempty"`
-	// InheritedCount is how many of the newest Subscription.Predecessors the voter answers for (E12).
+	// InheritedCount is how many of the newest Subscription.Predecessors the voter answers for (D10).
 	InheritedCount int `cbor:"8,keyasint,omitempty"`
 	// Chained is set while the voter needs no frames, because its parent delivers them (T1). It is the last one received.
 	Chained   gtid.Position      `cbor:"12,keyasint,omitzero"`

@@ -76,7 +76,7 @@ func (u *Upstream) HandleRefusal(now time.Duration, id StreamID, reason RefusalR
 }
 
 // HandleClosed reports that the connection of stream id failed or ended. For the leader's stream that
-// is evidence of its loss (E9), unless this node has asked for a new one: a live leader then closes the old one.
+// is evidence of its loss (F7), unless this node has asked for a new one: a live leader then closes the old one.
 func (u *Upstream) HandleClosed(id StreamID) (isLeaderLost bool) {
 	s := u.findStream(id)
 	u.failStream(s, "connection closed")
@@ -113,7 +113,7 @@ func (u *Upstream) GetHealth(now time.Duration) (isConnected, isBehind bool, pla
 
 // Acknowledge renews each parent's sample of this node's clock (T7). progress, unless nil, is what the
 // voter holds durably, and exactTime the time with a finer resolution than now. The leader gets the
-// part of it that is known to be the leader's (C2).
+// part of it that is known to be the leader's (C3).
 func (u *Upstream) Acknowledge(now, exactTime time.Duration, progress *Ack) {
 	for _, s := range [...]*stream{u.current, u.secondary} {
 		if s == nil || !s.isAccepted {

@@ -25,18 +25,18 @@ type UpstreamView struct {
 	CanChain bool
 	// TickClock is the clock at the last tick.
 	TickClock Instant
-	// LinkAllowance is what a timeout adds for the measured round trips to the voters (E16).
+	// LinkAllowance is what a timeout adds for the measured round trips to the voters (F9).
 	LinkAllowance time.Duration
 }
 
 // LogView is what a child knows about its log when an AppendMessage arrives.
 type LogView struct {
 	Commit gtid.Sequence
-	// OriginEpoch is that of the node's origin (E13).
+	// OriginEpoch is that of the node's origin (S7).
 	OriginEpoch gtid.Epoch
 	// IsSealed is true if the next start would keep every synced frame (D6).
 	IsSealed bool
-	// Chosen is the history that a candidate copies (E8).
+	// Chosen is the history that a candidate copies (F5).
 	Chosen   gtid.Set
 	LastTick ClockReading
 }

@@ -8,11 +8,11 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// checkElected checks that a winner has everything that older epochs have committed (E7).
+// checkElected checks that a winner has everything that older epochs have committed (F4).
 func (c *checker) checkElected(owner *epochOwner) {
 	b := c.findBranch(owner.start.Epoch)
 	if last := b.getLastCommitted(); owner.start.Epoch > b.commitEpoch && c.findAncestor(owner.start, last.Sequence) != last {
-		c.failf("E7", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
+		c.failf("F4", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
 	}
 	if b.newestElected == nil || owner.start.Epoch > b.newestElected.start.Epoch {
 		b.newestElected = owner
@@ -75,7 +75,7 @@ func (n *node) canAnswerFor(member durability.Member) bool {
 	return slices.Index(n.incarnations, member.Incarnation) > slices.Index(n.incarnations, n.destroyedIncarnation)
 }
 
-// isElectionWon restates E7, so that a stricter election fails P4.
+// isElectionWon restates F4, so that a stricter election fails P4.
 func isElectionWon(membership durability.Membership, hasVoted func(durability.Member) bool) bool {
 	listAbsent := func(members []durability.Member) []durability.Member {
 		return slices.DeleteFunc(slices.Clone(members), hasVoted)
@@ -85,13 +85,13 @@ func isElectionWon(membership durability.Membership, hasVoted func(durability.Me
 	return !isRuleMet(current, listAbsent(current.AckSet)) && !lacksQuorum(current.ListElectors()) && !slices.ContainsFunc(membership.Previous, lacksQuorum)
 }
 
-// checkConfiguration checks that the last configuration frame of p's log is in force (E1).
+// checkConfiguration checks that the last configuration frame of p's log is in force (A3).
 func (c *checker) checkConfiguration(p *process) {
 	position := p.log.Last()
 	for position.Sequence > 0 && c.configurations[position] == "" {
 		position = c.previous[position]
 	}
 	if actual := p.log.Checkpoint().Configuration; actual != c.configurations[position] {
-		c.failf("E1", "node=%s has configuration=%s, expected that of frame=%s", p.id, actual, position)
+		c.failf("A3", "node=%s has configuration=%s, expected that of frame=%s", p.id, actual, position)
 	}
 }

@@ -131,7 +131,7 @@ func (s *simulation) findBlocker() string {
 	case s.store.isRestored && !s.store.hasConsent && slices.ContainsFunc(s.listVoters(), (*node).needsStore):
 		return "by_lost_store"
 	case !s.hasViableAckSet(),
-		// An errant voter cannot hold the first frame, so it is missing from the previous quorums (E3).
+		// An errant voter cannot hold the first frame, so it is missing from the previous quorums (A5).
 		!s.canElectWithout(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isErrant() })...):
 		return "by_errant_voters"
 	case slices.ContainsFunc(s.nodes, (*node).isErrant) && slices.ContainsFunc(s.nodes, s.isNeededButInDoubt):

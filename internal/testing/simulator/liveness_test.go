@@ -115,7 +115,7 @@ func TestShortStallsCauseNoElection(t *testing.T) {
 	pause := func(n *node) { n.pause(duration) }
 	stallDisk := func(n *node) { n.diskStalledUntil = n.now + duration }
 	runScenario(t, func(s *scenario) {
-		// A primary that stalls alone, or that hears no follower, is replaced (E9, E14).
+		// A primary that stalls alone, or that hears no follower, is replaced (F7, F8).
 		stalls := []struct {
 			inject func(*node)
 			nodes  []*node

@@ -48,7 +48,7 @@ type node struct {
 	// viewFilter is the whole of that view, under a controller.
 	viewFilter lineage.ViewFilter
 
-	// hostMarks is in the machine's memory (E15).
+	// hostMarks is in the machine's memory (D11).
 	hostMarks shard.Marks
 
 	// incarnation is that of the last process to boot. destroyedIncarnation is

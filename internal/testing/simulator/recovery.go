@@ -72,7 +72,7 @@ func (s *store) planRecovery(view planner.Shard) (planner.RecoveryPlan, error) {
 	return planner.PlanRecovery(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}, view, s.marks.Marks)
 }
 
-// rebuildRecord recovers the store without stopping the shard (E13).
+// rebuildRecord recovers the store without stopping the shard (S7).
 func (s *store) rebuildRecord(view planner.Shard, primary string) {
 	rebuild, err := planner.PlanRebuild(view, primary)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// markTimeout is how long a mark may take to reach the disk of every mark store (E11).
+// markTimeout is how long a mark may take to reach the disk of every mark store (D9).
 const markTimeout = 4 * time.Second
 
 // rollback is a disk that went back to the time of incarnation.
@@ -20,7 +20,7 @@ type rollback struct {
 	last          gtid.GTID
 }
 
-// isProvenBy restates E12 for the disk of node id, so that the checker does not trust package election.
+// isProvenBy restates D10 for the disk of node id, so that the checker does not trust package election.
 func (r rollback) isProvenBy(id string, marks shard.Marks) bool {
 	return slices.ContainsFunc(marks, func(mark shard.Mark) bool {
 		return mark.Node == id && mark.Incarnation == r.incarnation &&
@@ -29,7 +29,7 @@ func (r rollback) isProvenBy(id string, marks shard.Marks) bool {
 }
 
 // unmarkedRollback ends a run that has left the fault model: no mark store that
-// answered a restarted voter knew more than its old disk (E12).
+// answered a restarted voter knew more than its old disk (D10).
 type unmarkedRollback struct{}
 
 // rollBack restores the node's image. It mostly waits until the store can prove
@@ -44,7 +44,7 @@ func (n *node) rollBack(duration time.Duration) bool {
 	return true
 }
 
-// checkInheritance checks that an old disk is refused if a mark store that answered knows of it (E12).
+// checkInheritance checks that an old disk is refused if a mark store that answered knows of it (D10).
 func (c *checker) checkInheritance(p *process) {
 	inherited := p.replica.ListInherited()
 	isOld := false
@@ -53,7 +53,7 @@ func (c *checker) checkInheritance(p *process) {
 			continue
 		}
 		if isOld = true; r.isProvenBy(p.id, p.answeredMarks) {
-			c.failf("E12", "node=%s inherits incarnation=%s on a disk that a mark store has shown to be old", p.id, r.incarnation)
+			c.failf("D10", "node=%s inherits incarnation=%s on a disk that a mark store has shown to be old", p.id, r.incarnation)
 		}
 	}
 	if isOld {
@@ -66,7 +66,7 @@ func (c *checker) checkInheritance(p *process) {
 	c.checkDurability()
 }
 
-// checkLostIncarnation checks that a node with an origin erases its predecessors only for a cause (D2, E12).
+// checkLostIncarnation checks that a node with an origin erases its predecessors only for a cause (D2, D10).
 func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
 	if p.lastBooted == p {
 		c.statistics["refused_disk"]++
@@ -80,12 +80,12 @@ func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
 	case state.Incarnation == "" && p.wasErrant:
 		p.destroyIncarnation()
 	case !p.hasLostData:
-		c.failf("E12", "node=%s has an intact disk, but %s", p.id, event.Detail)
+		c.failf("D10", "node=%s has an intact disk, but %s", p.id, event.Detail)
 	}
 }
 
 // recordAck keeps the simulator's own marks, of the committed frames that members have
-// acknowledged to primary p. Whatever p then tells a mark store or a voter must prove as much (E11).
+// acknowledged to primary p. Whatever p then tells a mark store or a voter must prove as much (D9).
 func (c *checker) recordAck(p *process, voter durability.Member, synced gtid.Sequence) {
 	committed := gtid.GTID{Epoch: p.progress.LeaderEpoch, Sequence: min(synced, p.progress.Commit)}
 	if committed.Epoch == 0 || committed.Epoch != c.commitEpoch || c.findEpoch(committed.Sequence) != committed.Epoch || committed.Sequence == 0 ||
@@ -96,14 +96,14 @@ func (c *checker) recordAck(p *process, voter durability.Member, synced gtid.Seq
 	p.expectedMarks = append(p.expectedMarks, shard.Mark{Node: voter.ID, Incarnation: voter.Incarnation, Reached: committed, Committed: committed})
 }
 
-// checkMarksSpread checks, on a converged shard, that every mark store learns what each voter has acknowledged (E11).
+// checkMarksSpread checks, on a converged shard, that every mark store learns what each voter has acknowledged (D9).
 func (s *simulation) checkMarksSpread() {
 	if s.waitForMarks(maxMessageDelay) {
 		return
 	}
 	// No packet that the last fault delayed is still in flight.
 	if !s.waitForMarks(markTimeout) {
-		s.failf("E11", "after timeout=%s, some mark store has no mark of a committed frame for some voter%s", markTimeout, s.describeShard())
+		s.failf("D9", "after timeout=%s, some mark store has no mark of a committed frame for some voter%s", markTimeout, s.describeShard())
 	}
 }
 
