@@ -20,7 +20,7 @@ type Options struct {
 }
 
 // Elector decides for one node when the primary is lost, whom to vote for, when to run, and when
-// to give up the primary's role (F1 to F8, F9). It reads a View, and returns Actions.
+// to give up the primary's role (F1 to F10). It reads a View, and returns Actions.
 type Elector struct {
 	timeouts       timeouts.Timeouts
 	maxTailBacklog gtid.Sequence

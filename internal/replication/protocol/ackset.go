@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"slices"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
@@ -68,12 +67,4 @@ func (r *Replica) isViable(configuration durability.Configuration) bool {
 func (r *Replica) canLead(id string, voters []durability.Member) bool {
 	peer, _ := r.findPeer(id)
 	return peer.Role == shard.RoleVoter && peer.Promotable && !peer.Drained && r.isViable(r.newConfiguration(id, voters))
-}
-
-func containsIncarnation(members []durability.Member, expected durability.Member) bool {
-	return slices.ContainsFunc(members, func(member durability.Member) bool { return isSameIncarnation(member, expected) })
-}
-
-func isSameIncarnation(a, b durability.Member) bool {
-	return a.ID == b.ID && a.Incarnation == b.Incarnation
 }
