@@ -53,6 +53,7 @@ func TestRecoveryIsRefusedWhileUnreachableNodesMayCommit(t *testing.T) {
 		{"removed members of the ack set", removedVoters, []string{"c"}, voterIDs[:4]},
 		{"the survivors are a quorum", setCondition(newShardWithMembership(), Down, "v1", "v3"), nil, nil},
 		{"the survivors are no quorum", setCondition(newShardWithMembership(), Down, "v1", "v3", "v5"), nil, []string{"v1", "v3", "v5"}},
+		{"the survivors have the primary, but are no quorum", setCondition(newShardWithMembership(), Down, "v3", "v4", "v5"), nil, []string{"v3", "v4", "v5"}},
 		{"readers with a current store", setCondition(withoutHome, Down, promotedIDs...), []string{"home"}, nil},
 		{"readers with a lost store", loseStore(setCondition(withoutHome, Down, promotedIDs...)), []string{"home"}, promotedIDs},
 		{"a quorum with a restored store", setCondition(newShardWithOldStore(), Down, "v1", "west-reader0"), nil, []string{"v1", "west-reader0"}},

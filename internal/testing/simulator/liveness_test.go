@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 func TestElectionFinishesOnSlowDisksAndLinks(t *testing.T) {
@@ -19,6 +20,16 @@ func TestElectionFinishesOnSlowDisksAndLinks(t *testing.T) {
 			s.expectWrites()
 		})
 	}
+}
+
+// Without pongs no voter measures its links, so only the backoff lengthens the timeouts.
+func TestElectionFinishesOnUnmeasuredSlowLinks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Pong != nil }
+		s.config.zoneLatency, s.config.syncLatency = 400*time.Millisecond, 200*time.Millisecond
+		s.primary.powerOffIndefinitely()
+		s.expectWrites()
+	})
 }
 
 func TestOwnerOfBestLogCannotReachStore(t *testing.T) {

@@ -40,6 +40,28 @@ func TestFailedSwitchoverDeposesNoPrimaryLater(t *testing.T) {
 	}
 }
 
+// The target precedes the primary in the plan, so its epoch would be above the primary's next one.
+func TestCanceledSwitchoverOutranksEpochOfTarget(t *testing.T) {
+	const stallDuration = 10 * time.Second
+	runScenario(t, func(s *scenario) {
+		primary, target := s.others[len(s.others)-1], s.primary
+		s.switchOverTo(primary)
+		s.runFor(time.Second)
+		// The request is the only message that the target finds when it resumes.
+		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool {
+			if message.TimeoutNow != nil && !target.process.isPaused() {
+				target.pause(stallDuration)
+			}
+			return to == target && target.process.isPaused() && message.TimeoutNow == nil
+		}
+		s.requestSwitchover(target.id)
+		s.waitUntil("the target stalls", target.process.isPaused)
+		s.waitUntil("the switchover ends", func() bool { return !primary.process.replica.IsCoordinating() })
+		s.expectNoEvent(shard.EventDeposed, func() { s.runFor(2 * stallDuration) })
+		s.expect(s.getPrimary() == primary, "the primary has kept its role")
+	})
+}
+
 // Under cross_zone the primary and one voter can commit, but cannot elect.
 func TestSwitchoverStaysOpenUntilItCanBeCanceled(t *testing.T) {
 	runScenario(t, func(s *scenario) {
