@@ -10,6 +10,8 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Elections among the voters](voter-election.md)
 - [Fixed or adaptive failure detection](failure-detection.md)
 - [The write gap of a failover](failover-gap.md)
+- [Failover timeouts that follow the successors' health](failover-timeouts.md)
+- [Timeouts that a slow quorum can meet](slow-quorum.md)
 - [A smaller liveness policy](liveness-policy.md)
 - [Which members a primary may remove](ack-set-policy.md)
 - [Moving a voter without weakening the shard](moved-voters.md)

@@ -12,3 +12,10 @@
 - **Rejected:** Letting any voter run whose promise is above its primary's epoch. A restarted voter takes its promise from the store, and could then replace a dead primary during a pause.
 - **Tests:** `TestStalledSwitchoverCompletesWhileFailoverIsPaused` and `TestFailedSwitchoverEndsWithPrimaryWhileFailoverIsPaused`, which fail without their fixes. With the first, the same switchover on real processes took 12 s, on a disk that was saturated besides.
 - **Cost:** None on the commit path.
+
+## Ending
+
+A primary whose target has not run now starts a new epoch itself, above any that the target can request, and the command fails only after that has committed.
+The first design put a switchover id in vote requests, and its cancellation in a frame. That needs a format version, and the late target would still raise its own promise,
+after which the primary must start an epoch anyway. A primary that can commit but not elect keeps serving, and leaves the command without a result until it can cancel.
+An operation without a target took any later epoch for success, so its step now records the primary too. `TestFailedSwitchoverDeposesNoPrimaryLater` passes.

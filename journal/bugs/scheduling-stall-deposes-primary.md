@@ -26,3 +26,8 @@ Fault tests also had write gaps of 101 to 152 ms without an election, with and w
 `TestGatewayExecutesOnceAndInOrderThroughFailovers` once hung in CI. Its switchover had succeeded, and 130 ms later a needless failover elected the former primary again, so the test waited for
 another id for ever. It now waits for another voter's promotion in the audit log, and so does `TestSecureDeployment`. Reviewers, which are models, rejected two
 earlier forms as weaker: one accepted any later epoch, and one named the successor and delayed a restart.
+
+## Ending
+
+The election is a limit, and the guarantees state it. Until a paused primary resumes, its voters receive exactly what they would from a dead one. So any timeout that replaces a dead primary within T also replaces one that pauses for T.
+The contended timeout now [depends on the successors too](../failover-timeouts.md). The gaps on a shared disk remain a known issue.

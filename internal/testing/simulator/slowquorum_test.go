@@ -7,6 +7,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 // expectStablePrimary expects writes within limit, and then several more without an election.
@@ -121,5 +122,15 @@ func TestSlowPrimaryHandsOverToNoIdleSlowDisk(t *testing.T) {
 				s.runFor(10 * time.Second)
 			}
 		})
+	}, useOnlyVoters, useSparseLoad)
+}
+
+// Nothing measures the delays, so only the doubling of the timeouts ends the election.
+func TestElectionFinishesOnSlowLinksWithoutPongs(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Pong != nil }
+		s.network.addedLatency = 100 * time.Millisecond
+		s.primary.powerOffIndefinitely()
+		s.expectWrites()
 	}, useOnlyVoters, useSparseLoad)
 }

@@ -1,0 +1,36 @@
+# Timeouts that a slow quorum can meet
+
+## Problem
+
+A tester, which is a model, gave one needed voter fsyncs of 2 s and killed the primary's zone. The three survivors elected in a loop for 38 to 50 s.
+A log sync is two fsyncs, and both a campaign and a blocked primary gave up after 4 s, whatever they waited for. Reading found more of the kind:
+
+| fixed timeout | stopped |
+|---|---|
+| 1 s for a control connection's dial and first ping together; 2 s for any dial | every vote, from a round trip of 0.5 s |
+| 1 or 3 s for a stream request; at most 1 s for a new primary's first answer | the first commit, from a round trip of 1 s |
+| 1 s of silence on a stream whose goroutine was in an fsync | the voter reopened its stream after each sync |
+| a slow primary's handover, which asked only whether the target was fast | each handover was one more election on the same slow disk |
+
+## Options
+
+- **Double without a limit.** It ends eventually, but each attempt raises the promise, which is one more slow write. After a long partition the timeout would be minutes.
+- **A deadline of four times the reported write time.** A report of 0 between two writes collapses the deadline, and an old report of 60 s keeps a blocked primary for minutes.
+- **Stop the clock** (chosen). A pong says "I am in a slow write". While only such voters are missing, the timeout does not run. A write counts as hung after 8 s plus four times
+  the disk's recent writes, so a hung disk excuses nothing for long, and a slow one earns its time by finishing. Links add four measured round trips.
+
+Dials keep one long attempt, beside a brief one each second. Doubling the dial's timeout would have slowed the end of every partition.
+
+## Results
+
+The tester's script resumes after 8.7 s, with one election. The simulator elects and keeps one primary with fsyncs of 0.4, 2 and 6 s, on one voter or all, and with one-way delays of 1 and 4 s.
+
+## Wrong guesses
+
+- The first version still looped in the simulator. A voter that had begun to search for a parent during the slow election reached the winner too late, and a slow winner handed over to a voter that needed its disk.
+- The simulator syncs on a coroutine of its own, so it could not show the stream that stops reading. A tester did. A sync of over 50 ms now moves the next one to the syncer.
+- An idle slow disk has no lag, and so passed for fast. A second tester saw three handovers in 120 s. A voter now reports at least its last sync.
+
+## What remains
+
+The executor answers `UNCERTAIN` after 3 s, and holds further writes until its frames commit. With commits slower than that, payments commit, but a client learns it only from a retry.
