@@ -109,8 +109,12 @@ func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time
 	}
 	// A successor that needs a slow voter, this node included, would be no faster.
 	isSelfFast := e.getLatency(v).Writing < latency/2
+	// If this disk is the cause, only the successor must be healthy. On a busy machine few voters are.
+	canAcknowledge := func(f Follower) bool {
+		return isFast(f) || !isSelfFast && f.Penalty != PenaltyRebuilding && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2
+	}
 	isSlowSelf := func(member durability.Member) bool { return member.ID == v.getID() && !isSelfFast }
-	isPresent, members := leadership.selectMembers(v.Voter, isFast), slices.DeleteFunc(leadership.listMembers(v.Voter, isFast), isSlowSelf)
+	isPresent, members := leadership.selectMembers(v.Voter, canAcknowledge), slices.DeleteFunc(leadership.listMembers(v.Voter, canAcknowledge), isSlowSelf)
 	hasFastQuorum := v.IsViable(successors[0].ID, members) &&
 		v.Membership.Current.ListElectors().HasQuorum(func(member durability.Member) bool { return isPresent(member) && !isSlowSelf(member) })
 	if latency < Unavailable && !hasFastQuorum {

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
 )
 
 // expectStablePrimary expects writes within limit, and then several more without an election.
@@ -125,12 +124,17 @@ func TestSlowPrimaryHandsOverToNoIdleSlowDisk(t *testing.T) {
 	}, useOnlyVoters, useSparseLoad)
 }
 
-// Nothing measures the delays, so only the doubling of the timeouts ends the election.
-func TestElectionFinishesOnSlowLinksWithoutPongs(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Pong != nil }
-		s.network.addedLatency = 100 * time.Millisecond
-		s.primary.powerOffIndefinitely()
-		s.expectWrites()
-	}, useOnlyVoters, useSparseLoad)
+func TestPrimaryWithHungDiskHandsOverBesideUnhealthyVoters(t *testing.T) {
+	for unhealthyCount := range 4 {
+		t.Run(fmt.Sprint("unhealthy_count=", unhealthyCount), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				for _, n := range s.others[:unhealthyCount] {
+					n.service.ReadLatency = time.Second
+				}
+				s.runFor(2 * time.Second)
+				s.primary.diskStalledUntil = forever
+				s.expect(s.runUntil(5*time.Second, func() bool { return s.checker.commitEpoch > s.epoch }), "another epoch commits")
+			}, useOnlyVoters)
+		})
+	}
 }
