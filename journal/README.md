@@ -67,6 +67,9 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Balances that are read from the disk](cold-reads.md)
 - [A budget for the whole process](memory-budget.md)
 - [Snapshots and backups](snapshots-and-backups.md)
+- [Finding a donor among silent nodes](donor-search.md)
+- [The epoch table](epoch-table.md)
+- [Every limit on space](space-limits.md)
 - [Backups that cost what changed, and notice damage](backup-audits.md)
 
 ## Operations, recovery and security
