@@ -81,7 +81,7 @@ The manual also promised a fence for forwarding nodes, whose clients never send 
 ## Since 9663aa7
 
 A model that wrote none of these changes read every change to `test/`, the checker, the simulator and `.ci`, and the names of all deleted tests.
-Of the other packages' tests it read only those of a known issue, and some deleted ones. It ran the tests that it repaired, and eight mutants.
+Of the other packages' tests it read only those of a known issue, and some deleted ones. It ran the tests that it repaired, `test/faults` once, and seven mutants.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -98,8 +98,13 @@ Of the other packages' tests it read only those of a known issue, and some delet
 | Simulator, clones | A clone's events and reads are not checked; a moved disk keeps its vote | Kept. A clone is in no route, its acknowledgements count for no member, and a copy of the files still costs the vote. |
 | `TestSchedulingDelayDeposesNoPrimary`, and the test of a contended primary | Deleted; now every voter is contended | Kept. The requirement changed: healthy successors replace a silent primary at once. |
 | `TestLateMarkStoreIsAskedBeforeElection`; the mutant of the known commit | The mark store is silent, not off; the mutant names another test | Kept. Both mutants fail. The second passes its former test, whose voters now copy from a live replica first. |
+| The mutants `A5-rule-alone`, `F7-no-backoff`, `F10-low-epoch` and `S5-no-quorum` | Each names a test of its own | Kept, but the last three had survived their former tests, and random seeds are no longer required to catch the first and the last. |
 | operations `readLocally` | A closed connection counts as a refusal | Kept. The lost value still fails, and the last read must return nil. |
 | Forced failovers | Pass `--confirm-stopped` | Kept. `revocation_test.go` tests the refusal without it. |
 
 No mutant was deleted or marked redundant. Each row that left the known issues has a passing test, concerns deleted code, or is a stated limit.
-One fixed row, the late switchover, was still listed. Three rows have no test: memory beyond the budget, gaps on a shared disk, and failures beside large writes.
+One fixed row, the late switchover, was still listed. Four rows have no test: memory beyond the budget, gaps on a shared disk, fsyncs of 3 s, and failures beside large writes.
+
+In that run of `test/faults`, on a machine with a load average of 165, 70 tests passed and `TestIncident02StalledPrimaryWakes` failed: a primary with a frozen disk kept its role for 34 s.
+The simulator showed a likely cause. With two unhealthy followers 9663aa7 handed over, and the new rule never did. After the fix, which `TestPrimaryWithHungDiskHandsOverBesideUnhealthyVoters` tests,
+the unchanged test passed in one run under the same load.
