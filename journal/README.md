@@ -6,12 +6,10 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Replication and elections
 
-- [How the protocol is structured, and the old numbers of its rules](protocol-structure.md)
+- [How the protocol is structured](protocol-structure.md)
 - [Elections among the voters](voter-election.md)
 - [Fixed or adaptive failure detection](failure-detection.md)
 - [The write gap of a failover](failover-gap.md)
-- [Failover timeouts that follow the successors' health](failover-timeouts.md)
-- [Timeouts that a slow quorum can meet](slow-quorum.md)
 - [A smaller liveness policy](liveness-policy.md)
 - [Which members a primary may remove](ack-set-policy.md)
 - [Moving a voter without weakening the shard](moved-voters.md)
@@ -20,6 +18,9 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [A time that irreversible steps can trust](shard-clock.md)
 - [A primary that clients cannot use](client-health.md)
 - [Heartbeats and capacity at saturation](overload.md)
+- [One process for each member](one-process-per-member.md)
+- [Timeouts that a slow quorum can meet](slow-quorum.md)
+- [Failover timeouts that follow the successors' health](failover-timeouts.md)
 
 ## Speed of a commit
 
@@ -27,7 +28,6 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The processor time of replication](replication-io.md)
 - [An event loop for client connections](event-loop.md)
 - [The primary's serving pipeline](serving-pipeline.md)
-- [One owner for how a request runs](serving-structure.md)
 - [Thousands of connections with one payment each](unpipelined-requests.md)
 - [Large requests beside payments](large-requests.md)
 - [Keeping bursts away from payments and heartbeats](client-isolation.md)
@@ -41,21 +41,23 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Payments and commands
 
-- [A write carries its identity and its conditions](write-contract.md)
 - [Executing commands](command-execution.md)
 - [Final declines, and tokens that name their history](final-declines.md)
 - [Time-ordered payment ids above storage](time-ordered-ids.md)
 - [The change feed](change-feed.md)
+- [A write carries its identity and its conditions](write-contract.md)
 
 ## Clients and the gateway
 
 - [Stock clients and the gateway](stock-clients.md)
 - [The streaming gateway](streaming-gateway.md)
 - [Stock clients at a change of primary](forwarding.md)
-- [Deleting the guesses about libraries](no-library-guesses.md)
-- [Bounding a gateway's connections to a node](gateway-connections.md)
 - [Numbered sessions](numbered-sessions.md)
 - [How the Go client finds a new primary](client-discovery.md)
+- [Deleting the guesses about libraries](no-library-guesses.md)
+- [One owner for how a request runs](serving-structure.md)
+- [Bounding a gateway's connections to a node](gateway-connections.md)
+- [Slot ownership as data](slot-map.md)
 
 ## Storage and backups
 
@@ -67,10 +69,11 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Balances that are read from the disk](cold-reads.md)
 - [A budget for the whole process](memory-budget.md)
 - [Snapshots and backups](snapshots-and-backups.md)
-- [Finding a donor among silent nodes](donor-search.md)
-- [The epoch table](epoch-table.md)
-- [Every limit on space](space-limits.md)
 - [Backups that cost what changed, and notice damage](backup-audits.md)
+- [The commit and the end of the log in `log/synced`](sealed-commit.md)
+- [The epoch table](epoch-table.md)
+- [Finding a donor among silent nodes](donor-search.md)
+- [Every limit on space](space-limits.md)
 
 ## Operations, recovery and security
 
@@ -82,6 +85,8 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Upgrading a running cluster](format-versions.md)
 - [TLS, accounts and the cluster file](security.md)
 - [Roles for certificates](certificate-roles.md)
+- [A recovery is refused while the old voters could commit](revocation-before-recovery.md)
+- [One owner for the identity of a history](history-identity.md)
 
 ## Testing
 
