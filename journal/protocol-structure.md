@@ -82,3 +82,24 @@ The rules of 0.4.0 had gaps, and the letter E covered four subjects. C3, F1, F2,
 | old | E1 to E4 | E5 | E6 | E7 | E8 | E9 | E10 to E12 | E13 | E14 | E15 | E16 | E17 |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | new | A3 to A6 | F1 | F2 | F4 | F5 | F7 | D8 to D10 | S7 | F8 | D11 | F9 | F10 |
+
+## Which decisions have one owner
+
+The reviewer was a model that wrote none of the code. It searched commit 0e17d3ee for each decision's callers and comparisons, read the matches, and ran no tests. It may have missed a second owner.
+
+`Replica` has 21 fields and 177 methods, against 47 and 243 at 9663aa7. Five of the fields are structs that only group others.
+
+| decision | owner | second place |
+|---|---|---|
+| current history | `lineage` | **Yes.** `planner/{authority,recovery,loss,rebuild}.go`, `incarnation/boot.go`, `protocol/rejoin.go` and `model/shard/superseded.go` compare generations or store ids themselves. `contradictsRecord` and `findStoreMismatch` both test whether the store is older than a disk. `planner/loss.go` and `lineage/evidence.go` both recognize a restored disk's promise. |
+| which process counts as a voter | `incarnation` | **Yes.** "The same or an inherited incarnation" is written in `election/tally.go`, `planner/tolerance.go` and `planner/revocation.go`. `protocol/duplicate.go` handles two processes of one node. |
+| ack set | `ackset.Choose` | No. A new epoch, a running primary and the planner's prediction call it, each with its own view. |
+| successor | `election`, `RankSuccessors` | The ranking has one owner. `planner/primaries.go` has its own test of eligibility. |
+| step-down | `election`, `chooseStepDown` | No. `protocol` deposes a primary on a later promise or origin, which is not a choice. |
+| parent | `tree`; `planner` for the planned one | Two by design: a node must find a substitute without a controller. |
+| how a request runs | `server/path.go` | **Yes.** `shouldDefer` in `executor/deferred.go` chooses the background, and forwarding is decided after the path. The simulator runs neither. |
+| slot owner | `hashslot.Map` | **Yes.** `topology/routes.go` and `routing/cluster.go` each derive a map from the shard count. They agree because both call `NewEvenMap`. The map has no version, and `server` checks ownership, not `executor`. |
+| operation | `planner.Operation`, `StageRunner` | **Yes.** `controller/recovery.go` and the simulator's `recovery.go` and `forcedfailover.go` each drive recoveries. `adminapi/request.go` and `planner/plan.go` still branch on the kind. |
+| timeouts | `timeouts.Compute` | **Yes.** `node/runtime.go` computes them from `failure_timeout`, while `serving` reads `timeouts.Default`. The values that `serving` reads do not depend on that setting today. About 290 other lines declare a duration, outside tests and development tools. |
+
+Branches for format versions 1 to 3 remain in `storage`, `datadir`, `planner` and `protocol`, and are not confined to a migration.
