@@ -45,6 +45,8 @@ type Clock struct {
 	// Until isStarted, the steady clock shows the wall clock plus startOffset, and supports no bound.
 	isStarted   bool
 	startOffset time.Duration
+	// hybrid is the latest time that ReadHybrid has returned or ObserveHybrid has accepted.
+	hybrid time.Time
 }
 
 // New returns a Clock whose steady clock resumes at saved, the Reading.Steady of an
@@ -126,7 +128,11 @@ func (c *Clock) Now() Interval {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
-	return Interval{Earliest: c.earliest, Latest: chooseLater(chooseLater(c.own.Wall, c.own.Steady), c.latest)}
+	return Interval{Earliest: c.earliest, Latest: c.getLatest()}
+}
+
+func (c *Clock) getLatest() time.Time {
+	return chooseLater(chooseLater(c.own.Wall, c.own.Steady), c.latest)
 }
 
 // Synchronize takes fresh readings of the other voters that have answered, out of

@@ -202,8 +202,8 @@ func (e *Executor) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { e.expireSessions(ctx) })
-	p := newPipeline(e)
-	defer p.stop()
+	stepper := e.NewStepper()
+	defer stepper.Stop()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	// The timer is reset only to an earlier time, which spares most steps the call.
@@ -211,21 +211,21 @@ func (e *Executor) Run(ctx context.Context) error {
 	var yielder wakeup.Yielder
 	for ctx.Err() == nil {
 		e.stepStartedAt.Store(max(int64(time.Since(e.createdAt)), 1))
-		hasMore := p.step()
+		hasMore, err := stepper.Step()
 		e.stepStartedAt.Store(0)
-		if p.failure != nil {
-			return fmt.Errorf("replicate on shard=%d: %w", e.settings.Shard, p.failure)
+		if err != nil {
+			return err
 		}
 		if hasMore {
 			yielder.YieldIfDue()
 			continue
 		}
-		if timeout := p.getTimeout(); timeout > 0 && (timerDeadline.IsZero() || p.now.Add(timeout).Before(timerDeadline)) {
-			timerDeadline = p.now.Add(timeout)
-			timer.Reset(timeout)
+		if deadline := stepper.GetDeadline(); !deadline.IsZero() && (timerDeadline.IsZero() || deadline.Before(timerDeadline)) {
+			timerDeadline = deadline
+			timer.Reset(deadline.Sub(stepper.pipeline.now))
 		}
 		select {
-		case <-e.monitor.wake:
+		case <-stepper.Woken():
 		case <-timer.C:
 			timerDeadline = time.Time{}
 		case <-ctx.Done():
