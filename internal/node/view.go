@@ -38,6 +38,7 @@ func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 	view := f.filter.GetView()
 	status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = view.Record.StoreID, view.Plan.LayoutRevision, f.filter.RestoredStoreID
 	status.Unfenced, status.MinIssueTimes, status.AdmittedKeys = view.Unfenced, view.MinIssueTimes, view.AdmittedKeys
+	status.PrimaryRegion = view.Plan.PrimaryRegion
 }
 
 // offerView publishes and saves the node's view if offer returns true, and returns that result.

@@ -38,7 +38,7 @@ const (
 
 var electionEventKinds = []shard.EventKind{
 	shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventDiscarded,
-	shard.EventSlowPrimary, adminapi.EventElectionSummary, adminapi.EventUnrecordedPrimary,
+	shard.EventSlowPrimary, shard.EventReturning, adminapi.EventElectionSummary, adminapi.EventUnrecordedPrimary,
 }
 
 // auditLog keeps events in the store, the newest first in key order.
@@ -156,7 +156,7 @@ scan:
 // them stay in the node's own log.
 func isAudited(event shard.Event) bool {
 	switch event.Kind {
-	case shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventSlowPrimary,
+	case shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventReturning, shard.EventSlowPrimary,
 		shard.EventDiscarded, shard.EventDivergence, shard.EventErrant, shard.EventRebuild:
 		return true
 	}

@@ -28,7 +28,9 @@ type fleetReader struct {
 func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader {
 	reader := &fleetReader{store: store, configured: make(fleet)}
 	for shard := range cluster.ShardCount {
-		reader.configured[shard] = topology.Shard{Layout: topology.NewLayout(nil, cluster.Rule)}
+		layout := topology.NewLayout(nil, cluster.Rule)
+		layout.PrimaryRegion = cluster.ChoosePrimaryRegion(shard)
+		reader.configured[shard] = topology.Shard{Layout: layout}
 	}
 	for _, node := range cluster.Nodes {
 		reader.configured[node.Shard].Layout.Nodes[node.ID] = ConvertNode(node)

@@ -67,7 +67,8 @@ type NodeStatus struct {
 	// LayoutStoreID and LayoutRevision identify the layout that the node follows.
 	LayoutStoreID  string `json:"layout_store_id,omitempty"`
 	LayoutRevision int64  `json:"layout_revision,omitempty"`
-	// Unfenced, MinIssueTimes and AdmittedKeys are those of that layout. A recovery of the store takes them from here.
+	// PrimaryRegion, Unfenced, MinIssueTimes and AdmittedKeys are those of that layout. A recovery of the store takes them from here.
+	PrimaryRegion string                       `json:"primary_region,omitempty"`
 	Unfenced      map[string]topology.NodeSpec `json:"unfenced,omitempty"`
 	MinIssueTimes map[string]int64             `json:"min_issue_times,omitempty"`
 	AdmittedKeys  map[string][]string          `json:"admitted_keys,omitempty"`

@@ -40,11 +40,11 @@ func DescribePendingBootstrap(shardView Shard) string {
 	return "waiting for " + strings.Join(ids, ", ") + " to report an empty log; a shard is created only while all of its nodes run"
 }
 
-// chooseFirstPrimary rotates over zones and then over their voters by shard ID,
+// chooseFirstPrimary rotates over the zones of the primary region and then over their voters by shard ID,
 // so that a new fleet starts balanced.
 func chooseFirstPrimary(shard Shard) string {
 	votersByZone := make(map[string][]string)
-	for _, node := range shard.selectNodes(func(node topology.NodeSpec) bool { return node.Promotable }) {
+	for _, node := range shard.selectNodes(func(node topology.NodeSpec) bool { return node.Promotable && shard.isInPrimaryRegion(node) }) {
 		votersByZone[node.Zone] = append(votersByZone[node.Zone], node.ID)
 	}
 	if len(votersByZone) == 0 {

@@ -6,13 +6,16 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
-// restoreExclusions adds to layout the unfenced nodes, removals and revoked certificates that node
+// restoreExclusions adds to layout the unfenced nodes, removals, revoked certificates and primary region that node
 // sourceID has read in a store that is now lost or outdated.
-func (s Shard) restoreExclusions(layout topology.Layout, sourceID string) {
+func (s Shard) restoreExclusions(layout *topology.Layout, sourceID string) {
 	if s.IsStoreCurrent() {
 		return
 	}
 	source, unconfirmedIDs := s.Health[sourceID].Status, s.listUnconfirmedMembers()
+	if source.PrimaryRegion != "" && source.PrimaryRegion != layout.GetPrimaryRegion() {
+		layout.PrimaryRegion = source.PrimaryRegion
+	}
 	for _, node := range source.Unfenced {
 		layout.MarkUnfenced(node)
 	}

@@ -39,7 +39,7 @@ func replacePrimary(isLeaving selector, getCost successorCost) func(Shard) (stri
 	}
 }
 
-// chooseSuccessor ranks the voters as a failover does, but by getCost first.
+// chooseSuccessor ranks the voters as a failover does, but by getCost first among those of the primary region.
 func (s Shard) chooseSuccessor(isExcluded selector, getCost successorCost) (string, error) {
 	candidates := slices.DeleteFunc(s.listSuccessors(), isExcluded)
 	if len(candidates) == 0 {
@@ -55,8 +55,14 @@ func (s Shard) chooseSuccessor(isExcluded selector, getCost successorCost) (stri
 			successors[index].Penalty = election.PenaltyUnusable
 		}
 	}
-	election.Succession{Previous: describe(s.Layout.Nodes[s.Record.Primary]), KeepsTies: true}.RankSuccessors(successors)
+	election.Succession{Previous: describe(s.Layout.Nodes[s.Record.Primary]), PrimaryRegion: s.Layout.GetPrimaryRegion(), KeepsTies: true}.RankSuccessors(successors)
 	return successors[0].ID, nil
+}
+
+// isInPrimaryRegion also holds for every node of a shard that has no primary region.
+func (s Shard) isInPrimaryRegion(node topology.NodeSpec) bool {
+	region := s.Layout.GetPrimaryRegion()
+	return region == "" || node.Region == region
 }
 
 func (s Shard) hasFullDisk(node topology.NodeSpec) bool {
@@ -113,7 +119,7 @@ func (l primaryLoad) getCost(voter topology.NodeSpec) int {
 }
 
 // balancePrimaries returns a successor for each shard that should switch over
-// to even out zones and then hosts. Every move lowers the imbalance, so a
+// to be in its primary region, and to even out zones and then hosts. Every move lowers the imbalance, so a
 // balanced fleet yields none.
 func balancePrimaries(shards []Shard, load primaryLoad) map[int]string {
 	successors := make(map[int]string)
@@ -126,7 +132,11 @@ func balancePrimaries(shards []Shard, load primaryLoad) map[int]string {
 			best := shard.Layout.Nodes[cmp.Or(successors[shard.ID], shard.Record.Primary)]
 			load.add(best, -1)
 			for _, candidate := range append([]topology.NodeSpec{shard.Layout.Nodes[shard.Record.Primary]}, shard.listSuccessors()...) {
-				if load.getCost(candidate) < load.getCost(best) && !shard.hasFullDisk(candidate) {
+				isBetter := load.getCost(candidate) < load.getCost(best)
+				if isInRegion := shard.isInPrimaryRegion(candidate); isInRegion != shard.isInPrimaryRegion(best) {
+					isBetter = isInRegion
+				}
+				if isBetter && !shard.hasFullDisk(candidate) {
 					best, isChanged = candidate, true
 				}
 			}

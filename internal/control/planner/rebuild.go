@@ -53,7 +53,7 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 		}
 	}
 	origin, layout := primary.Durable.Election.Origin, shardView.cloneCurrentLayout()
-	shardView.restoreExclusions(layout, primaryID)
+	shardView.restoreExclusions(&layout, primaryID)
 	shardView.Record = shard.Record{
 		Revision: shardView.Record.Revision, Epoch: primary.PrimaryEpoch, PrimaryEpoch: primary.PrimaryEpoch,
 		Configuration: primary.Membership.Current, Origin: &origin,

@@ -154,7 +154,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		epoch = epoch.NextGeneration()
 	}
 
-	shardView.restoreExclusions(shardView.Layout, source.ID)
+	shardView.restoreExclusions(&shardView.Layout, source.ID)
 	if request.Rule != "" {
 		shardView.Layout.Rule = request.Rule
 	} else if rule := shardView.getLoggedRule(source.ID); rule != "" && rule != shardView.Layout.Rule {

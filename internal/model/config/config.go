@@ -55,6 +55,8 @@ type Settings struct {
 	FailureTimeout time.Duration `yaml:"failure_timeout,omitempty"`
 	// MinAckSetSize is the size below which the ack set never shrinks (A1).
 	MinAckSetSize int `yaml:"min_ack_set_size"`
+	// PrimaryRegion is where the primaries of new shards belong. Empty means the region with most voters.
+	PrimaryRegion string `yaml:"primary_region,omitempty"`
 	// MaxConnections bounds the client connections of a node.
 	MaxConnections int `yaml:"max_connections"`
 	// ClientBufferSize bounds the requests and replies that a node holds for all

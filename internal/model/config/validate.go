@@ -187,6 +187,8 @@ func (v *validator) checkShards(c *Cluster) {
 		}
 		v.check(len(ackSet) >= c.Settings.MinAckSetSize, "settings.min_ack_set_size", c.Settings.MinAckSetSize,
 			"shard %d has only %d voters", shard, len(ackSet))
+		v.check(c.Settings.PrimaryRegion == "" || slices.Contains(c.listPromotableRegions(shard), c.Settings.PrimaryRegion),
+			"settings.primary_region", c.Settings.PrimaryRegion, "shard %d has no voter there that can become primary", shard)
 		configuration := durability.Configuration{Primary: candidates[shard], AckSet: ackSet, Rule: c.Rule}
 		v.check(configuration.IsSatisfiable(), "rule", c.Rule, "the voters of shard %d span too few zones or regions", shard)
 	}

@@ -15,6 +15,7 @@ const (
 	EventNewIncarnation EventKind = "new_incarnation"
 	EventInherited      EventKind = "incarnations_inherited"
 	EventSlowPrimary    EventKind = "primary_slow"
+	EventReturning      EventKind = "primary_returning"
 	EventPrimaryLost    EventKind = "primary_lost"
 	EventRevoked        EventKind = "primary_revoked"
 	EventEstablished    EventKind = "epoch_established"

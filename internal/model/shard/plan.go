@@ -39,6 +39,8 @@ type Plan struct {
 	Rule durability.Rule
 	// PreferredPrimary, if not empty, is the first primary of a new or recovered shard.
 	PreferredPrimary string
+	// PrimaryRegion, if not empty, is where the primary belongs, and returns to.
+	PrimaryRegion string `json:",omitempty"`
 	// FailoverPaused stops automatic failover. Switchovers still run.
 	FailoverPaused bool
 	// FormatVersion is the version that every node of the shard supports.

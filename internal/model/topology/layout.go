@@ -54,6 +54,8 @@ type Layout struct {
 	Rule durability.Rule   `json:"rule"`
 	// PreferredPrimary wins among equally advanced candidates.
 	PreferredPrimary string `json:"preferred_primary,omitempty"`
+	// PrimaryRegion is the region that the cluster file or an operator has chosen for the primary. Read it with GetPrimaryRegion.
+	PrimaryRegion string `json:"primary_region,omitempty"`
 	// Paused stops automatic failover and tree repair.
 	Paused bool `json:"paused,omitempty"`
 	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
@@ -106,7 +108,7 @@ func (l Layout) Equal(other Layout) bool {
 // HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced and the certificates,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
-	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
+	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
 		l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
 		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
 }
@@ -149,9 +151,34 @@ func (l Layout) ListRoutedNodes() []NodeSpec {
 	return nodes
 }
 
+// GetPrimaryRegion returns where the primary belongs: PrimaryRegion if that has a promotable voter,
+// or else the region with most of those. It returns "" if several regions have equally many.
+func (l Layout) GetPrimaryRegion() (primaryRegion string) {
+	voterCounts, highestCount := make(map[string]int), 0
+	for _, node := range l.Nodes {
+		if node.Promotable {
+			voterCounts[node.Region]++
+		}
+	}
+	if voterCounts[l.PrimaryRegion] > 0 {
+		return l.PrimaryRegion
+	}
+	for region, count := range voterCounts {
+		if count > highestCount {
+			primaryRegion, highestCount = region, count
+		} else if count == highestCount {
+			primaryRegion = ""
+		}
+	}
+	return primaryRegion
+}
+
 // BuildPlan returns the part of the layout that the protocol acts on.
 func (l Layout) BuildPlan() shard.Plan {
-	plan := shard.Plan{Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, FailoverPaused: l.Paused, FormatVersion: l.FormatVersion, LayoutRevision: l.Revision}
+	plan := shard.Plan{
+		Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, PrimaryRegion: l.GetPrimaryRegion(),
+		FailoverPaused: l.Paused, FormatVersion: l.FormatVersion, LayoutRevision: l.Revision,
+	}
 	for _, node := range l.ListNodes() {
 		plan.Peers = append(plan.Peers, shard.Peer{
 			ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region,

@@ -20,6 +20,7 @@ type leaderState struct {
 	slowness    SlownessMonitor
 	ping        pacing.Pacer
 	unreachableReports
+	regionReturn regionReturn
 
 	requestsFailover bool
 	transfer         *transfer
@@ -76,6 +77,7 @@ func (e *Elector) tickLeader(v *View, elapsed time.Duration, service Service, ac
 	if e.awaitsSlowWrites(v, leadership) {
 		l.slowWriteAt = v.Now
 	}
+	l.regionReturn.tick(v, leadership, elapsed)
 	e.startStepDown(v, e.chooseStepDown(v, leadership, latency), actions)
 }
 

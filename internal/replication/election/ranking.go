@@ -38,6 +38,8 @@ type Succession struct {
 	Epoch    gtid.Epoch
 	// Preferred is the plan's choice of a first primary.
 	Preferred string
+	// PrimaryRegion is that of the plan.
+	PrimaryRegion string
 	// KeepsTies leaves equal successors in their order, so that a dry run names the one that the operation chooses.
 	KeepsTies bool
 }
@@ -64,11 +66,12 @@ func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
 		countTrue(voter.IsBehind),
 		countTrue(voter.IsBehind) * -int(voter.Last),
 		int(voter.Penalty),
-		voter.PlacementCost,
 		countTrue(isFirst && voter.ID != s.Preferred),
 		countTrue(voter.Condition.IsCold),
 		countTrue(voter.ID == s.Previous.ID),
 		countTrue(!voter.IsMember),
+		countTrue(voter.Region != s.PrimaryRegion),
+		voter.PlacementCost,
 		countTrue(voter.Region != s.Previous.Region),
 		max(voter.Condition.StalledPercent-minStalledPercent, 0) / stalledPercentStep,
 		voter.HostPrimaryCount,

@@ -19,7 +19,8 @@ func TestRankSuccessors(t *testing.T) {
 		{"in_failed_zone", func(s *Successor) { s.Zone = "a" }},
 		{"beside_primary", func(s *Successor) { s.HostPrimaryCount = 1 }},
 		{"starved", func(s *Successor) { s.Condition.StalledPercent += stalledPercentStep }},
-		{"distant", func(s *Successor) { s.Region = "east" }},
+		{"outside_primary_region", func(s *Successor) { s.Region = "east" }},
+		{"distant", func(s *Successor) { s.Region = "west" }},
 		{"non_member", func(s *Successor) { s.IsMember = false }},
 		{"previous", func(*Successor) {}},
 		{"cold", func(s *Successor) { s.Condition.IsCold = true }},
@@ -31,13 +32,13 @@ func TestRankSuccessors(t *testing.T) {
 	}
 	var expected []Successor
 	for _, testCase := range testCases {
-		successor := Successor{Peer: shard.Peer{ID: testCase.id, Zone: "b"}, IsMember: true, Condition: Condition{StalledPercent: 5}}
+		successor := Successor{Peer: shard.Peer{ID: testCase.id, Zone: "b", Region: "home"}, IsMember: true, Condition: Condition{StalledPercent: 5}}
 		testCase.edit(&successor)
 		expected = append(expected, successor)
 	}
 	actual := slices.Clone(expected)
 	slices.Reverse(actual)
-	Succession{Previous: shard.Peer{ID: "previous", Zone: "a"}, Preferred: "feeds_relay"}.RankSuccessors(actual)
+	Succession{Previous: shard.Peer{ID: "previous", Zone: "a", Region: "east"}, Preferred: "feeds_relay", PrimaryRegion: "home"}.RankSuccessors(actual)
 	if !slices.Equal(actual, expected) {
 		t.Errorf("RankSuccessors = %+v, expected %+v", actual, expected)
 	}

@@ -25,6 +25,7 @@ const (
 	reasonNotVoter         // it was elected on an older plan than its present one
 	reasonUnreachable      // a writer cannot connect to it
 	reasonSlow
+	reasonOutsideRegion // the primary region works again
 )
 
 // stepDown is a decision of chooseStepDown.
@@ -65,6 +66,8 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 		decision = stepDown{reason: reasonUnreachable, target: l.writerProxy}
 	case l.slowness.IsDue(e.getLatencyLimit(v)):
 		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency), latency: latency}
+	case l.regionReturn.isDue(v):
+		decision = stepDown{reason: reasonOutsideRegion, target: e.chooseReturnTarget(v, leadership)}
 	}
 	if decision.target == "" || !e.canBeReplaced(v, leadership) {
 		return stepDown{}
@@ -86,6 +89,9 @@ func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
 	case reasonUnreachable:
 		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s has a client that could not connect for duration=%s", next.target, v.Now-l.writerUnreachableAt)
 		l.writerUnreachableAt = v.Now // The target may not run.
+	case reasonOutsideRegion:
+		actions.report(shard.EventReturning, v.PromisedEpoch, "target=%s is in primary_region=%s", next.target, v.Plan.PrimaryRegion)
+		l.regionReturn = regionReturn{} // The target may not run.
 	case reasonSlow:
 		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s latency=%s target_latency=%s %s",
 			next.target, decision.latency, e.roundTrips.GetReportedLatency(next.target), e.health.Describe(v.Now))

@@ -25,7 +25,7 @@ func rankSuccessors(v *View, voters []durability.Member, describe func(*Successo
 			successors = append(successors, successor)
 		}
 	}
-	Succession{Previous: v.findPeer(v.Leader), Epoch: v.LeaderEpoch, Preferred: v.Plan.PreferredPrimary}.RankSuccessors(successors)
+	Succession{Previous: v.findPeer(v.Leader), Epoch: v.LeaderEpoch, Preferred: v.Plan.PreferredPrimary, PrimaryRegion: v.Plan.PrimaryRegion}.RankSuccessors(successors)
 	return successors
 }
 

@@ -1,0 +1,31 @@
+package config
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// ChoosePrimaryRegion returns the primary region with which shard shardID is created: the setting, or else the
+// region with most promotable voters, the first in the file among equals. Without the setting it is "" for voters in one region.
+func (c *Cluster) ChoosePrimaryRegion(shardID int) string {
+	regions := c.listPromotableRegions(shardID)
+	if c.Settings.PrimaryRegion != "" || !slices.ContainsFunc(regions, func(region string) bool { return region != regions[0] }) {
+		return c.Settings.PrimaryRegion
+	}
+	voterCounts := make(map[string]int)
+	for _, region := range regions {
+		voterCounts[region]++
+	}
+	return slices.MaxFunc(regions, func(a, b string) int { return voterCounts[a] - voterCounts[b] })
+}
+
+// listPromotableRegions returns the region of each voter of shardID that can become the primary.
+func (c *Cluster) listPromotableRegions(shardID int) (regions []string) {
+	for _, node := range c.Nodes {
+		if node.Shard == shardID && node.Role == shard.RoleVoter && !node.NeverPrimary {
+			regions = append(regions, node.Region)
+		}
+	}
+	return regions
+}
