@@ -12,7 +12,7 @@ import (
 )
 
 // Atomic is a transaction: if all its conditions hold, its commands execute together and at
-// most once. All its keys must share a hash tag, and its replies may have 64 KiB together.
+// most once. All its keys but the To of its payments must share a hash tag, and its replies may have 64 KiB together.
 type Atomic struct {
 	// ID is optional. Set it in order to repeat the call after ErrUncertain, and use
 	// a new one after any other error, because a shard stores failures under it too.
@@ -50,7 +50,7 @@ type AtomicResult struct {
 	// Receipt.Duplicate reports that another request had made all the payments. Nothing
 	// was executed then, and Replies is empty. A repeated ID returns its first result.
 	Receipt
-	// Replies holds the reply of each command.
+	// Replies holds the reply of each command. That of a payment to another slot ends in its credit token; Receipt.CreditToken does not cover it.
 	Replies []Reply
 }
 
@@ -61,9 +61,11 @@ func (c *Client) ExecuteAtomic(ctx context.Context, transaction Atomic) (AtomicR
 	if len(transaction.Commands) == 0 || lacksKey(transaction.Commands[0]) {
 		return AtomicResult{}, errNoKey
 	}
-	requests := make([]request, 1)
-	requests[0].addCommand(c, transaction.buildCommand())
-	c.execute(ctx, requests)
+	command := transaction.buildCommand()
+	requests := c.executePayments(ctx, 1, func(int) []string { return command })
+	if err := requests[0].pendingErr; err != nil {
+		return AtomicResult{Receipt: requests[0].parsePendingReceipt()}, err
+	}
 	if err := requests[0].reply.Error(); err != nil {
 		return AtomicResult{}, err
 	}

@@ -32,12 +32,12 @@ func TestTransferRetries(t *testing.T) {
 		expectedError   error
 		isRejected      bool // An error that is not ErrUncertain.
 	}{
-		{"success", []string{okReply}, Receipt{Token: token}, nil, false},
+		{"success", []string{okReply}, Receipt{Token: token, CreditToken: token}, nil, false},
 		{"refusals are retried", []string{"-TRYAGAIN\r\n", "-MOVED 1 a:1\r\n", "-LOADING\r\n", "-CLUSTERDOWN\r\n", okReply},
-			Receipt{Token: token}, nil, false},
-		{"uncertain reply", []string{"-UNCERTAIN\r\n", duplicateReply}, Receipt{token, true, true}, nil, false},
-		{"lost connection", []string{routingtest.CloseConnection, duplicateReply}, Receipt{token, true, true}, nil, false},
-		{"silent connection", []string{routingtest.StaySilent, okReply}, Receipt{token, false, true}, nil, false},
+			Receipt{Token: token, CreditToken: token}, nil, false},
+		{"uncertain reply", []string{"-UNCERTAIN\r\n", duplicateReply}, Receipt{token, token, true, true}, nil, false},
+		{"lost connection", []string{routingtest.CloseConnection, duplicateReply}, Receipt{token, token, true, true}, nil, false},
+		{"silent connection", []string{routingtest.StaySilent, okReply}, Receipt{token, token, false, true}, nil, false},
 		{"decline after uncertain reply", []string{"-UNCERTAIN\r\n", "-INSUFFICIENT\r\n"}, Receipt{}, ErrInsufficientFunds, true},
 		{"conflict", []string{"-CONFLICT\r\n"}, Receipt{}, ErrConflict, true},
 		{"rejection", []string{"-NOPERM\r\n", okReply}, Receipt{}, nil, true},

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/valkey-io/valkey-go"
 
@@ -32,6 +31,9 @@ var (
 	// ErrUncertain means that a write may or may not have been committed.
 	// Repeating it with the same payment key or request id settles that.
 	ErrUncertain = errors.New("outcome of the write is unknown")
+	// ErrPending means that the call has ended while a payment waits for the shard of its payee. The payer is debited, and the
+	// cluster will credit the payee or refund the payer by itself. The error is also ErrUncertain. Repeating the call reports which.
+	ErrPending = errors.New("payment is pending")
 	// ErrConditionFailed means that a condition of an Atomic was false, so that nothing was changed.
 	ErrConditionFailed = errors.New("condition is false")
 	// ErrAtomicUnsupported means that a shard has not finished its upgrade to format version 5.
@@ -102,7 +104,7 @@ func wrapError(reply Reply) Reply {
 	}
 	if exported := errorsByCode[code]; exported != nil {
 		err = fmt.Errorf("%w: %w", exported, err)
-	} else if strings.HasSuffix(message, errorcode.FinalSuffix) {
+	} else if errorcode.IsDecline(message) {
 		err = fmt.Errorf("%w: %w", ErrDeclined, err)
 	} else if errorcode.IsAtomicUnsupported(message) {
 		err = fmt.Errorf("%w: %w", ErrAtomicUnsupported, err)

@@ -23,6 +23,8 @@ type request struct {
 	reply  Reply
 	// sizeErr is set if a node would close the connection, which other calls share, at one of the commands.
 	sizeErr error
+	// pendingErr is set if the call has ended while reply was "pending".
+	pendingErr error
 }
 
 // addCommand appends command, and routes the request by its key, which is command[1].
@@ -44,6 +46,19 @@ func (r *request) addCommand(c *Client, command []string) {
 
 // execute runs requests on the primaries of their shards, in order on each, and sets every reply.
 func (c *Client) execute(ctx context.Context, requests []request) {
+	c.executeUntil(ctx, c.computeDeadline(ctx), requests)
+}
+
+// computeDeadline returns when a call that starts now gives up.
+func (c *Client) computeDeadline(ctx context.Context) time.Time {
+	deadline := time.Now().Add(c.options.RetryTimeout)
+	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
+		return callerDeadline
+	}
+	return deadline
+}
+
+func (c *Client) executeUntil(ctx context.Context, deadline time.Time, requests []request) {
 	isOpen := c.tryBeginCall()
 	if isOpen {
 		defer c.calls.Done()
@@ -55,10 +70,6 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 		if unfinishedCount.Add(-1) == 0 {
 			close(finished)
 		}
-	}
-	deadline := time.Now().Add(c.options.RetryTimeout)
-	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
-		deadline = callerDeadline
 	}
 	getDeadline := func() time.Time { return deadline }
 	streams, batches := map[*shard]*routing.Stream{}, map[*shard]*routing.Batch{}
@@ -103,6 +114,11 @@ func (c *Client) waitForReplies(ctx context.Context, deadline time.Time, finishe
 	case <-ctx.Done():
 	case <-timer.C:
 	}
+	return c.findStopCause(ctx, deadline)
+}
+
+// findStopCause returns the reason for which a call must end now, or nil.
+func (c *Client) findStopCause(ctx context.Context, deadline time.Time) error {
 	switch callerDeadline, _ := ctx.Deadline(); {
 	case c.lifetime.Err() != nil:
 		return ErrClosed

@@ -10,11 +10,12 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/serving/routing"
 )
 
-// Payment moves Amount between two accounts. Its three keys must share a hash
-// tag, as in "payment:{eu}:17", "account:{eu}:1" and "account:{eu}:2".
+// Payment moves Amount between two accounts. Key and From must share a hash tag, as
+// in "payment:{ann}:17" and "account:{ann}". To may be on any shard.
 type Payment struct {
 	// Key is the payment's unique id and the key of its record. End it with NewPaymentID.
 	Key      string
@@ -39,8 +40,10 @@ func (p Payment) Command() []string {
 
 // Receipt confirms that a payment is committed.
 type Receipt struct {
-	// Token identifies the transaction that executed the payment.
+	// Token identifies the transaction that debited From and stored the record.
 	Token Token
+	// CreditToken identifies the transaction that credited To, for a ReadAfter of To. Within one slot it equals Token.
+	CreditToken Token
 	// Duplicate reports that the payment had been executed before: by another
 	// call or, if Resent is set, possibly by an earlier attempt of this call.
 	Duplicate bool
@@ -54,8 +57,8 @@ type TransferResult struct {
 	Err error
 }
 
-// Transfer executes payment exactly once, retrying through failovers. After
-// an error other than ErrUncertain, this call has moved no money.
+// Transfer executes payment exactly once, retrying through failovers, and returns once the payee is credited. After
+// an error other than ErrUncertain, this call has moved no money. After ErrPending, the Receipt has only its Token.
 func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error) {
 	result := c.TransferBatch(ctx, []Payment{payment})[0]
 	return result.Receipt, result.Err
@@ -65,20 +68,20 @@ func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error)
 // returns their results in the same order. Each payment is a transaction of
 // its own, and those of one shard execute in order.
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
-	requests := make([]request, len(payments))
-	for index, payment := range payments {
-		requests[index].addCommand(c, payment.Command())
-	}
-	c.execute(ctx, requests)
+	requests := c.executePayments(ctx, len(payments), func(index int) []string { return payments[index].Command() })
 	results := make([]TransferResult, len(payments))
 	for index := range requests {
-		results[index].Receipt, results[index].Err = parseReceipt(requests[index].reply, requests[index].MayHaveExecuted)
+		if request := &requests[index]; request.pendingErr != nil {
+			results[index] = TransferResult{request.parsePendingReceipt(), request.pendingErr}
+		} else {
+			results[index].Receipt, results[index].Err = parseReceipt(request.reply, request.MayHaveExecuted)
+		}
 	}
 	return results
 }
 
-// TransferAtomic executes all of legs in one transaction, or none, exactly once. All their keys must
-// share a hash tag. If a leg is invalid or fails, the error is a *LegError. It is also ErrConflict if
+// TransferAtomic executes all of legs, or none, exactly once. Each Key and From must have the
+// same hash tag. If a leg is invalid or fails, the error is a *LegError. It is also ErrConflict if
 // other calls have made some of the payments, but not all.
 func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt, error) {
 	if len(legs) == 0 {
@@ -102,7 +105,33 @@ func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt
 	if err != nil {
 		return nil, err
 	}
-	return slices.Repeat([]Receipt{result.Receipt}, len(legs)), nil
+	receipts := slices.Repeat([]Receipt{result.Receipt}, len(legs))
+	return receipts, c.findCreditTokens(ctx, legs, result.Replies, receipts)
+}
+
+// findCreditTokens completes the receipts of legs that are paid. replies is empty for a duplicate, whose legs are then repeated alone.
+func (c *Client) findCreditTokens(ctx context.Context, legs []Payment, replies []Reply, receipts []Receipt) error {
+	if !slices.ContainsFunc(legs, Payment.leavesSlot) {
+		return nil
+	}
+	results := make([]TransferResult, len(replies))
+	for index, reply := range replies {
+		results[index].Receipt, results[index].Err = parseReceipt(reply, false)
+	}
+	if len(replies) == 0 {
+		results = c.TransferBatch(ctx, legs)
+	}
+	for index, result := range results {
+		if result.Err != nil {
+			return fmt.Errorf("%w: the legs are paid, but the credit token of index=%d is unknown: %v", ErrUncertain, index, result.Err) //nolint:errorlint // Its kind would mislead.
+		}
+		receipts[index].CreditToken = result.CreditToken
+	}
+	return nil
+}
+
+func (p Payment) leavesSlot() bool {
+	return hashslot.Compute([]byte(p.To)) != hashslot.Compute([]byte(p.From))
 }
 
 // transferInMulti is TransferAtomic for a shard at format version 4.
@@ -136,6 +165,9 @@ func parseReceipt(reply Reply, isResent bool) (Receipt, error) {
 	if err == nil {
 		receipt, err = newReceipt(elements[0], elements[1], isResent)
 	}
+	if err == nil && len(elements) > 2 {
+		receipt.CreditToken, err = parseTokenMessage(elements[2])
+	}
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: invalid acknowledgement: %w", ErrUncertain, err)
 	}
@@ -144,7 +176,11 @@ func parseReceipt(reply Reply, isResent bool) (Receipt, error) {
 
 func newReceipt(status, token valkey.ValkeyMessage, isResent bool) (Receipt, error) {
 	statusText, statusErr := status.ToString()
-	tokenText, _ := token.ToString() // ParseToken refuses the empty string.
-	parsed, err := ParseToken(tokenText)
-	return Receipt{Token: parsed, Duplicate: statusText == "duplicate", Resent: isResent}, errors.Join(statusErr, err)
+	parsed, err := parseTokenMessage(token)
+	return Receipt{Token: parsed, CreditToken: parsed, Duplicate: statusText == "duplicate", Resent: isResent}, errors.Join(statusErr, err)
+}
+
+func parseTokenMessage(token valkey.ValkeyMessage) (Token, error) {
+	text, _ := token.ToString() // ParseToken refuses the empty string.
+	return ParseToken(text)
 }

@@ -56,8 +56,7 @@ func splitTokenReply(pair Reply) (valkey.ValkeyMessage, Token, error) {
 	var token Token
 	elements, err := routing.ParseArray(pair, 2)
 	if err == nil {
-		text, _ := elements[1].ToString() // ParseToken refuses the empty string.
-		token, err = ParseToken(text)
+		token, err = parseTokenMessage(elements[1])
 	}
 	if err != nil {
 		return valkey.ValkeyMessage{}, Token{}, fmt.Errorf("%w: invalid acknowledgement: %w", ErrUncertain, err)

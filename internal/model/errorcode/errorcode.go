@@ -94,9 +94,12 @@ func Parse(message string) Code {
 	return Code(code)
 }
 
+// IsDecline reports whether message is the stored decline of a payment.
+func IsDecline(message string) bool { return strings.HasSuffix(message, FinalSuffix) }
+
 // Classify returns what message, an error reply without its leading '-', says about its request.
 func Classify(message string) Outcome {
-	if strings.HasSuffix(message, FinalSuffix) {
+	if IsDecline(message) {
 		return OutcomeFinal
 	}
 	if abort, isAbort := ParseAbort(message); isAbort {

@@ -43,7 +43,7 @@ func parseReplyHeader(line []byte) (bulkLength, childCount int64, ok bool) {
 		return -1, 0, true
 	case '$':
 		return length, 0, ok
-	case '*', '~':
+	case '*', '~', '>':
 		return -1, max(length, 0), ok
 	case '%':
 		return -1, 2 * max(length, 0), ok

@@ -46,6 +46,8 @@ type Timeouts struct {
 	DrainTimeout time.Duration
 	// HoldTimeout is how long a request waits to be executed. It covers a switchover or a failover.
 	HoldTimeout time.Duration
+	// CreditTimeout is how long the reply to a payment waits for the shard of its payee, before it is "pending".
+	CreditTimeout time.Duration
 	// ForwardTimeout ends a forwarded request's wait before the client would send it again.
 	ForwardTimeout time.Duration
 	// CommitTimeout is how long an executed request waits for its commit.
@@ -69,6 +71,7 @@ func Compute(failureTimeout, clientTimeout time.Duration) Timeouts {
 		MaxSilenceTimeout: max(failureTimeout, clientTimeout/2),
 		DrainTimeout:      clientTimeout / 4,
 		HoldTimeout:       clientTimeout / 2,
+		CreditTimeout:     clientTimeout / 2,
 		ForwardTimeout:    clientTimeout * 7 / 8,
 		CommitTimeout:     clientTimeout * 3 / 2,
 	}

@@ -4,7 +4,6 @@ package handshake
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -41,6 +40,8 @@ type Client struct {
 	FailedLoginCount int
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
 	AcceptsRedirect bool
+	// AcceptsDeferred is set by CLIENT CAPA deferred.
+	AcceptsDeferred bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -181,7 +182,10 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.Replies.WriteBulkString(c.Server.DescribeClient())
 	case isKeyword(subcommand, "capa") && len(operands) > 0:
 		// As in Valkey, unknown capabilities are ignored.
-		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
+		for _, name := range operands {
+			c.AcceptsRedirect = c.AcceptsRedirect || isKeyword(name, "redirect")
+			c.AcceptsDeferred = c.AcceptsDeferred || isKeyword(name, "deferred")
+		}
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode nothing is cached before
 	// a CLIENT CACHING, and that is refused with the command after it.

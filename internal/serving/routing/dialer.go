@@ -121,7 +121,7 @@ func (d *Dialer) OpenVerifiedSocket(ctx context.Context, address string, identit
 	return socket, err
 }
 
-func (d *Dialer) connectWithClock(ctx context.Context, address string, identity Identity) (net.Conn, nodeClock, error) {
+func (d *Dialer) connectWithClock(ctx context.Context, address string, identity Identity, capabilities ...string) (net.Conn, nodeClock, error) {
 	var clock nodeClock
 	socket, err := d.OpenSocket(ctx, address)
 	if err != nil {
@@ -134,7 +134,7 @@ func (d *Dialer) connectWithClock(ctx context.Context, address string, identity 
 	sentAt := time.Now()
 	// A node without room for a client closes the connection, so only a rejection leaves all
 	// replies. A node that refuses CLIENT CAPA predates forwarding.
-	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, []string{"CLIENT", "CAPA", "redirect"}, []string{"INFO", "cluster"}, formatDeadline(0))
+	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, append([]string{"CLIENT", "CAPA", "redirect"}, capabilities...), []string{"INFO", "cluster"}, formatDeadline(0))
 	switch {
 	case err != nil:
 	case ParseErrorCode(replies[0]) != "":

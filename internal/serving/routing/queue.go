@@ -13,6 +13,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/resp"
 )
 
 const (
@@ -74,6 +75,8 @@ type queue struct {
 	// attempt is nil between attempts.
 	attempt *attempt
 	session *session
+	// deferred holds the requests that have a provisional reply, until the final one arrives or is given up on.
+	deferred map[deferralKey]*Request
 	// lastError ended the last attempt, and is nil once a request has succeeded since.
 	lastError error
 }
@@ -88,8 +91,8 @@ func (q *queue) add(requests []*Request) {
 func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if request.isFinished {
-		return false
+	if wasDeferred := q.endDeferralLocked(request); request.isFinished {
+		return wasDeferred
 	}
 	if q.lastError != nil {
 		reason += "; last error: " + q.lastError.Error()
@@ -259,6 +262,11 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 		request.pendingReplyCount = 0
 		return request.isFinished || request.isInternal
 	})
+	for _, request := range q.deferred {
+		if !errors.Is(cause, errFenced) { // That keeps the link and its primary.
+			q.repeatDeferredLocked(request)
+		}
+	}
 	q.mutex.Unlock()
 	completeRequests(finished...)
 	return hasSucceeded
@@ -346,10 +354,18 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	a := q.attempt
+	stage, deferralID, reply := resp.CutStage(reply)
+	if stage == resp.StageFinal {
+		finished = q.handleFinalReplyLocked(deferralKey{source, deferralID}, reply)
+		return nil
+	}
 	if !a.isWaitingFor(source) {
 		return fmt.Errorf("unexpected reply=%.64q", reply)
 	}
 	request := q.requests[a.answeredCount]
+	if stage == resp.StageProvisional {
+		q.expectFinalReplyLocked(request, deferralKey{source, deferralID})
+	}
 	switch isMarker := request.VerifiesFraming && request.pendingReplyCount == 1; {
 	case isMarker && string(reply) != framingReply:
 		if !request.isFinished {
@@ -377,7 +393,7 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 		if a.isFenced && (ParseErrorCode(reply) == errorcode.DiskFull || request.IsIdempotent && classifyReply(reply) == errorcode.OutcomeFailed) {
 			request.MayHaveExecuted = false
 		}
-		if request.recordReply(reply); request.isFinished && !request.deferCompletionLocked() {
+		if request.recordReply(reply); request.isFinished && !q.awaitFinalReplyLocked(request) && !request.deferCompletionLocked() {
 			finished = request
 		}
 	}

@@ -52,6 +52,7 @@ type Request struct {
 	// completion is set if OnComplete waits for the end of a lease.
 	completion              *time.Timer
 	isAbandoned, readsClock bool
+	deferral                deferral
 	// batch is nil unless Batch.Add has set it.
 	batch      *Batch
 	batchIndex int

@@ -81,8 +81,8 @@ func (s *Stream) Submit(requests ...*Request) {
 	}
 }
 
-// Cancel finishes request with notExecuted if it certainly has no effect, and otherwise with
-// UNCERTAIN. It is not sent afterwards. Cancel returns false if OnComplete reports the end instead:
+// Cancel finishes request with its provisional reply, with notExecuted if it certainly has no effect, and
+// otherwise with UNCERTAIN. It is not sent afterwards. Cancel returns false if OnComplete reports the end instead:
 // the request was already finished, or is a write that is unanswered and whose lease has not ended.
 // Once its end is reported, a write does not execute after a later write of any sender.
 func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/serving/routing"
+)
+
+// pendingRetryInterval is the least time between two attempts of a pending payment.
+const pendingRetryInterval = 100 * time.Millisecond
+
+// executePayments executes count commands, and repeats each one until its reply is not "pending" or the call ends.
+func (c *Client) executePayments(ctx context.Context, count int, buildCommand func(index int) []string) []request {
+	requests, sentAt, deadline := make([]request, count), time.Now(), c.computeDeadline(ctx)
+	for index := range requests {
+		requests[index].addCommand(c, buildCommand(index))
+	}
+	c.executeUntil(ctx, deadline, requests)
+	var pendingIndexes []int
+	for index := range requests {
+		if requests[index].isPending() {
+			pendingIndexes = append(pendingIndexes, index)
+		}
+	}
+	for len(pendingIndexes) > 0 {
+		wakeup.Sleep(ctx, min(time.Until(sentAt.Add(pendingRetryInterval)), time.Until(deadline)))
+		if cause := c.findStopCause(ctx, deadline); cause != nil {
+			for _, index := range pendingIndexes {
+				requests[index].pendingErr = fmt.Errorf("%w: %w: %w", ErrUncertain, ErrPending, cause)
+			}
+			break
+		}
+		repetitions := make([]request, len(pendingIndexes))
+		for offset, index := range pendingIndexes {
+			repetitions[offset].addCommand(c, buildCommand(index))
+		}
+		sentAt = time.Now()
+		c.executeUntil(ctx, deadline, repetitions)
+		for offset, index := range pendingIndexes {
+			requests[index].takeResult(&repetitions[offset])
+		}
+		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !requests[index].isPending() })
+	}
+	return requests
+}
+
+// isPending reports whether the reply is an array that starts with "pending".
+func (r *request) isPending() bool {
+	_, elements, _ := bytes.Cut(r.Reply, []byte("\r\n"))
+	return bytes.HasPrefix(elements, []byte("$7\r\npending\r\n"))
+}
+
+// takeResult replaces a pending reply. An error that is not stored says nothing about the payment, which stays pending.
+func (r *request) takeResult(repetition *request) {
+	if len(repetition.Reply) > 0 && routing.IsStoredResult(repetition.Reply) {
+		r.Reply, r.reply, r.MayHaveExecuted = repetition.Reply, repetition.reply, true
+	}
+}
+
+func (r *request) parsePendingReceipt() (receipt Receipt) {
+	if elements, err := routing.ParseArray(r.reply, 2); err == nil {
+		receipt.Token, _ = parseTokenMessage(elements[1])
+	}
+	return receipt
+}
