@@ -1,0 +1,106 @@
+// Package channel holds the data of payments between shards.
+//
+// Each ordered pair of shards has one channel: a numbered series of entries that the
+// source appends and the destination decides, each once and in order. Both ends keep a
+// running hash of the entries, so they notice if a forced failover has removed some.
+package channel
+
+import (
+	"fmt"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// ID names a channel by its shards.
+type ID struct {
+	Source      int `json:"source"`
+	Destination int `json:"destination"`
+}
+
+func (id ID) String() string { return fmt.Sprintf("%d->%d", id.Source, id.Destination) }
+
+// Position summarizes the first Number entries of a channel.
+type Position struct {
+	Number uint64 `json:"number"`
+	Hash   uint64 `json:"hash,string"`
+	// Total is the sum of the amounts that they move. Every total wraps at 2^64.
+	Total uint64 `json:"total,string"`
+	// Size is their encoded size in bytes. Only the source's is exact.
+	Size uint64 `json:"size"`
+}
+
+// Matches reports whether both positions follow the same entries.
+func (p Position) Matches(other Position) bool {
+	return p.Number == other.Number && p.Hash == other.Hash
+}
+
+// Stop is the reason for which a source accepts no payment for a channel.
+type Stop string
+
+const (
+	// StopUnconfirmed means that the destination has not answered since the channel was created, or since a recovery of the source.
+	StopUnconfirmed Stop = "unconfirmed"
+	// StopLostDebits means that the destination has decided entries that the source lacks.
+	StopLostDebits Stop = "lost_debits"
+	// StopLostCredits means that the source has settled entries that the destination lacks.
+	StopLostCredits Stop = "lost_credits"
+	// StopDiverged means that the ends have different entries, or different outcomes, under one number.
+	StopDiverged Stop = "diverged"
+	// StopFenced means that the destination has heard from a later epoch of the source.
+	StopFenced Stop = "fenced"
+)
+
+// Outbound is the source's end of a channel.
+type Outbound struct {
+	ID
+	// Sent ends the entries that are debited, and Settled those whose outcome the source has applied.
+	Sent    Position `json:"sent"`
+	Settled Position `json:"settled"`
+	// RefundedTotal is the part of Settled.Total that was rejected.
+	RefundedTotal uint64 `json:"refunded_total,string"`
+	// Rejections summarizes those up to Settled, and LastRefund is the number of the last one.
+	Rejections uint64 `json:"rejection_hash,string"`
+	LastRefund uint64 `json:"last_refund"`
+	// CreditedAt is a transaction of the destination that follows the settled credits.
+	CreditedAt gtid.GTID `json:"credited_at"`
+	// AgreedEpoch is the source's epoch in which a receipt last agreed with this end.
+	AgreedEpoch gtid.Epoch `json:"agreed_epoch"`
+	// Stop is empty if the channel is open.
+	Stop Stop `json:"stop,omitempty"`
+	// Journal is the time in the key of the newest journal batch.
+	Journal int64 `json:"journal_time"`
+}
+
+// Inbound is the destination's end of a channel.
+type Inbound struct {
+	ID
+	// Applied ends the entries that are decided.
+	Applied Position `json:"applied"`
+	// CreditedTotal is the part of Applied.Total that was accepted.
+	CreditedTotal uint64 `json:"credited_total,string"`
+	// Rejections summarizes those up to Applied, and LastRejection is the number of the last one.
+	Rejections    uint64 `json:"rejection_hash,string"`
+	LastRejection uint64 `json:"last_rejection"`
+	// SourceEpoch is the highest that has delivered. Earlier ones no longer can.
+	SourceEpoch gtid.Epoch `json:"source_epoch"`
+	// Journal is the time in the key of the newest journal batch.
+	Journal int64 `json:"journal_time"`
+}
+
+// Held describes the money of a shard that is in no balance and in no channel.
+type Held struct {
+	// HeldTotal is the sum of both kinds below.
+	HeldTotal uint64 `json:"held_total,string"`
+	// HeldLegCount counts the debits of requests with several legs that await promises.
+	HeldLegCount int64 `json:"held_leg_count"`
+	// BlockedCount counts the refunds and promised credits whose account has another type, or would overflow.
+	BlockedCount int64 `json:"blocked_count"`
+}
+
+// State is one shard's ends of all its channels. On a causally consistent cut of a cluster, all
+// balances, each HeldTotal, and each channel's Sent.Total - RefundedTotal - CreditedTotal have a constant sum.
+type State struct {
+	Outbound []Outbound `json:"outbound"`
+	Inbound  []Inbound  `json:"inbound"`
+	Held
+}

@@ -1,0 +1,117 @@
+package channel
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"math"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Kind says what an entry asks of the destination.
+type Kind uint8
+
+const (
+	// KindCredit moves Amount, unless the destination rejects it.
+	KindCredit Kind = iota + 1
+	// KindPromise asks whether To could take Amount, and moves nothing.
+	KindPromise
+	// KindPromisedCredit moves Amount, and cannot be rejected.
+	KindPromisedCredit
+)
+
+// Entry is one step of the payment Key. With uvarint integers, and a size before each field of bytes:
+//
+//	entry: kind (1 byte), group, amount, key, from, to, memo
+type Entry struct {
+	Kind Kind
+	// Group is the source's sequence of the debit if the payment is one of several legs, and otherwise 0.
+	Group               uint64
+	Amount              int64
+	Key, From, To, Memo []byte
+}
+
+// ErrMalformed marks bytes that are no series of entries.
+var ErrMalformed = errors.New("decode channel entry: a field is truncated or out of range")
+
+// Append appends the encoding of e to buffer.
+func (e *Entry) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(e.Kind)), e.Group), uint64(e.Amount))
+	for _, field := range [...][]byte{e.Key, e.From, e.To, e.Memo} {
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+	}
+	return buffer
+}
+
+// Decode sets e to the entry that starts encoded, to which it then refers. It returns that entry's size, or 0 if it is malformed.
+func (e *Entry) Decode(encoded []byte) (size int) {
+	if len(encoded) == 0 || Kind(encoded[0]) < KindCredit || Kind(encoded[0]) > KindPromisedCredit {
+		return 0
+	}
+	group, groupSize := binary.Uvarint(encoded[1:])
+	amount, amountSize := binary.Uvarint(encoded[1+max(groupSize, 0):])
+	if groupSize <= 0 || amountSize <= 0 || amount == 0 || amount > math.MaxInt64 {
+		return 0
+	}
+	e.Kind, e.Group, e.Amount, size = Kind(encoded[0]), group, int64(amount), 1+groupSize+amountSize
+	for _, field := range [...]*[]byte{&e.Key, &e.From, &e.To, &e.Memo} {
+		length, lengthSize := binary.Uvarint(encoded[size:])
+		if size += lengthSize; lengthSize <= 0 || length > uint64(len(encoded)-size) {
+			return 0
+		}
+		*field, size = encoded[size:size+int(length):size+int(length)], size+int(length)
+	}
+	return size
+}
+
+// GetMovedAmount returns what the entry adds to Position.Total.
+func (e *Entry) GetMovedAmount() uint64 {
+	if e.Kind == KindPromise {
+		return 0
+	}
+	return uint64(e.Amount)
+}
+
+// Advance returns the position after entry, whose encoding is encoded. The hash leaves out the memo, as the source's journal does.
+func (p Position) Advance(entry *Entry, encoded []byte) Position {
+	var prefix [binary.MaxVarintLen64]byte
+	hashed := encoded[:len(encoded)-len(entry.Memo)-binary.PutUvarint(prefix[:], uint64(len(entry.Memo)))]
+	return Position{p.Number + 1, xxh3.HashSeed(hashed, p.Hash), p.Total + entry.GetMovedAmount(), p.Size + uint64(len(encoded))}
+}
+
+// Entries is the concatenated encodings of consecutive entries.
+type Entries []byte
+
+// List yields each entry and its encoding, up to the first malformed one. The Entry is reused.
+func (s Entries) List() iter.Seq2[*Entry, []byte] {
+	return func(yield func(*Entry, []byte) bool) {
+		var entry Entry
+		for size := entry.Decode(s); size > 0 && yield(&entry, s[:size]); size = entry.Decode(s) {
+			s = s[size:]
+		}
+	}
+}
+
+// Check returns ErrMalformed unless List yields all of s.
+func (s Entries) Check() error {
+	size := 0
+	for _, encoded := range s.List() {
+		size += len(encoded)
+	}
+	if size != len(s) {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Queued is an entry in its source's outbox.
+type Queued struct {
+	Destination int
+	// Position includes the entry.
+	Position Position
+	Encoded  []byte
+}
+
+// GetKind returns the kind of the entry.
+func (q *Queued) GetKind() Kind { return Kind(q.Encoded[0]) }

@@ -1,0 +1,81 @@
+package channel
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Header identifies a Delivery, and its Receipt repeats it.
+type Header struct {
+	ID
+	// SourceEpoch is the epoch of the primary that delivers, and Serial counts its deliveries.
+	SourceEpoch gtid.Epoch
+	Serial      uint64
+	// Settled is a number up to which the source has committed the outcomes.
+	Settled uint64
+}
+
+// Delivery offers committed entries to the destination. One without entries only asks for a Receipt.
+type Delivery struct {
+	Header
+	// Previous is the position before Entries.
+	Previous Position
+	Entries  Entries
+}
+
+// Refuse returns the receipt of a delivery that has not committed, or may not have.
+func (h Header) Refuse(cause string) Receipt { return Receipt{Header: h, Refusal: cause} }
+
+// Receipt is the committed state of the destination's end after a Delivery.
+type Receipt struct {
+	Header
+	// Refusal, unless empty, says why the other fields are not set.
+	Refusal string
+	// IsFenced says that the delivery was ignored, because a later epoch of the source has delivered.
+	IsFenced bool
+	Applied  Position
+	// Rejected lists the rejections after Header.Settled. RejectionHash is Inbound.Rejections.
+	Rejected      Rejections
+	RejectionHash uint64
+	// CreditedAt follows every credit up to Applied.
+	CreditedAt gtid.GTID
+}
+
+// Reason is the status of a declined payment, as package command numbers it. 0 stands for acceptance.
+type Reason uint8
+
+// Rejection is the destination's refusal of the entry Number.
+type Rejection struct {
+	Number uint64 `json:"number"`
+	Reason Reason `json:"reason"`
+}
+
+// ExtendHash returns the summary of the rejections that hash summarizes, and r.
+func (r Rejection) ExtendHash(hash uint64) uint64 {
+	var buffer [9]byte
+	return xxh3.HashSeed(append(binary.BigEndian.AppendUint64(buffer[:0], r.Number), byte(r.Reason)), hash)
+}
+
+// Rejections is in ascending order of Number.
+type Rejections []Rejection
+
+// FindReason returns 0 unless the entry number is listed.
+func (s Rejections) FindReason(number uint64) Reason {
+	index, isFound := slices.BinarySearchFunc(s, number, func(r Rejection, number uint64) int { return cmp.Compare(r.Number, number) })
+	if !isFound {
+		return 0
+	}
+	return s[index].Reason
+}
+
+// Batch is consecutive entries with their outcomes, from the journal of either end.
+type Batch struct {
+	Previous Position   `json:"previous"`
+	Entries  Entries    `json:"entries"`
+	Rejected Rejections `json:"rejected,omitempty"`
+}
