@@ -3,7 +3,7 @@
 #
 #   cascade.sh --data DIRECTORY [--experiment steady] [--binary cascade] [--topology voters|regions]
 #              [--rule majority] [--relay-parent auto|primary] [--secure false] [--memory-budget 4GiB]
-#              [--log-retention 64GiB] [--payment-retention 0s] [--gateway false]
+#              [--log-retention 64GiB] [--payment-retention 0s] [--gateway false] [--shards 1] [--settings 'KEY=VALUE...']
 #              [--primary-cores LIST] [--replica-cores LIST] [--client-cores LIST] [-- flags of cascade bench]
 #
 # The experiments are the scenarios of cascade bench, and:
@@ -16,7 +16,7 @@
 source "$(dirname "$0")/common.sh"
 data=required experiment=steady binary=cascade topology=voters rule=majority relay_parent=auto secure=false
 memory_budget=4GiB log_retention=64GiB primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
-payment_retention=0s gateway=false
+payment_retention=0s gateway=false shards=1 settings=''
 parse_options "$@"
 [[ $gateway == false || $secure == true ]] || fail "--gateway true needs --secure true"
 create_data_directory "$data"
@@ -112,21 +112,23 @@ measure_catch_up() {
 	time_recovery "$relay" "catch-up of $(($(get_applied_sequence "$primary") - first_sequence)) transactions"
 }
 
-call_cascade dev --prepare --rule "$rule" --secure="$secure" \
+call_cascade dev --prepare --rule "$rule" --secure="$secure" --shards "$shards" \
 	--topology "$(dirname "$0")/topologies/$topology.yaml" --memory-budget "$memory_budget" --log-retention "$log_retention"
-[[ $payment_retention == 0s ]] ||
-	sed -i "/payment_retention:/d; s/^settings:/&\n  payment_retention: $payment_retention/" "$data/cluster/cluster.yaml"
+[[ $payment_retention == 0s ]] || settings+=" payment_retention=$payment_retention"
+# shellcheck disable=SC2086 # Each word is a setting.
+write_settings "$data/cluster" $settings
 start_process dev "$replica_cores" "$binary" dev --dir "$data/cluster"
 wait_until grep -q '^ready' "$data/dev.log"
-primary=$(list_nodes role primary id) primary_pid=$(list_nodes role primary pid) voter=$(list_nodes role voter id | tail -1)
-taskset --all-tasks --pid --cpu-list "$primary_cores" "$primary_pid" >/dev/null
+primary=$(list_nodes role primary id | tail -1) primary_pid=$(list_nodes role primary pid | tail -1) voter=$(list_nodes role voter id | tail -1)
+list_nodes role primary pid | xargs -n 1 taskset --all-tasks --pid --cpu-list "$primary_cores" >/dev/null
 if [[ $relay_parent != auto ]]; then
 	mapfile -t relays < <(list_nodes role relay id)
 	call_cascade reparent "${relays[@]}" --to "$relay_parent" >/dev/null
 fi
 if [[ $gateway == true ]]; then
 	taskset --pid --cpu-list "$client_cores" $$ >/dev/null
-	start_gateway "$binary" "$data/cluster" "$(list_nodes role primary address)"
+	start_gateway "$binary" "$data/cluster" "$(list_nodes role primary address | tail -1)"
+	gateway_pid=${pids[-1]}
 	clean_up_on_exit TERM
 fi
 
@@ -139,3 +141,6 @@ cold) measure_cold_data ;;
 catch-up) measure_catch_up ;;
 *) run_bench "$experiment" --dir "$data/cluster" ;;
 esac
+if [[ $gateway == true ]]; then
+	awk -v tick_rate="$(getconf CLK_TCK)" '{ printf "processor time of the gateway: %.2f s\n", ($14 + $15) / tick_rate }' "/proc/$gateway_pid/stat"
+fi

@@ -61,12 +61,12 @@ write_settings() {
 
 # start_gateway BINARY DIRECTORY NODE_ADDRESS runs a gateway until the script exits, and adds its address to extra_arguments.
 start_gateway() {
-	"$1" gateway --address "$3" --listen 127.0.0.1:7379 \
+	"$1" gateway --address "$3" --listen 127.0.0.1:0 \
 		--ca-file "$2/tls/ca.crt" --user-password-file "$2/passwords/application" 2>"$2/gateway.log" &
 	pids+=($!)
 	trap 'kill "${pids[@]}"' EXIT
 	wait_until grep -q serving "$2/gateway.log"
-	extra_arguments+=(--gateway 127.0.0.1:7379)
+	extra_arguments+=(--gateway "$(sed -n 's/.*msg=serving address=//p' "$2/gateway.log")")
 }
 
 # clean_up_on_exit SIGNAL makes the script stop the processes in pids when it

@@ -113,3 +113,12 @@ func TestAttributeLatePeriodsGivesEachPeriodOneCause(t *testing.T) {
 		t.Errorf("attributeLatePeriods = %v, expected %v", actual, expected)
 	}
 }
+
+func TestCauseNamesTheVariantOfItsFault(t *testing.T) {
+	start := time.Unix(10, 0)
+	events := []Event{{Kind: EventCappedLink, Detail: "voter", Time: start, end: start.Add(grayDuration)}}
+	const expected = "capped-link (voter)"
+	if actual := findCause(events, load.LatePeriod{Start: start, End: start.Add(time.Second)}); actual != expected {
+		t.Errorf("findCause = %q, expected %q", actual, expected)
+	}
+}

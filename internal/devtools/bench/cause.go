@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -48,12 +49,20 @@ func findCause(events []Event, period load.LatePeriod) string {
 			}
 		case event.end.IsZero(): // Another shard's part of a planned event.
 		case period.Start.Before(event.Time.Add(onsetWindow)):
-			return string(event.Kind)
+			return event.getCauseName()
 		case period.Start.Before(event.end):
-			phase = "during " + string(event.Kind)
+			phase = "during " + event.getCauseName()
 		case period.Start.Before(event.end.Add(recoveryWindow)):
-			phase = "after " + string(event.Kind)
+			phase = "after " + event.getCauseName()
 		}
 	}
 	return phase + election
+}
+
+// getCauseName tells the variants of a fault apart, such as an impairment of the primary from that of a voter.
+func (e *Event) getCauseName() string {
+	if e.Detail == "" {
+		return string(e.Kind)
+	}
+	return fmt.Sprintf("%s (%s)", e.Kind, e.Detail)
 }
