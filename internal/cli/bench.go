@@ -31,7 +31,9 @@ Scenarios:
             duplicates of payments of any age
   churn     40,000/s for 600 s with a re-parent every second, a switchover per
             minute and two primary failures per minute
-  gray      the same load and re-parents, with two impairments of 10 s per minute,
+  mixed     churn at 10,000/s on each shard, with a hash tag for each customer and 80%
+            of the payments to another shard; each lasts until its credit has committed
+  gray      the load of churn and its re-parents, with two impairments of 10 s per minute,
             on the primary and another voter in turn
   stall     40,000/s for 60 s, while each voter's host is stopped for 10 to 100 ms
             about once a second
@@ -44,6 +46,7 @@ machine, adding --host: it starts that machine's processes and injects their fau
 const benchExamples = `  cascade bench --dir D --rate 40000
   cascade bench churn --dir D --report churn.json
   cascade bench churn --dir D --atomic-rate 1000 --large-write-rate 1
+  cascade bench mixed --dir D --gateway 127.0.0.1:6379 --library go-redis
   cascade bench gray --dir D --seed 1 --start 2030-01-01T12:00:00Z --host db1
   cascade bench capacity --dir D --operation set --value-size 100000 --accounts 1000 --user maintenance
   cascade bench --dir D --connections 10000 --batch-size 1 --rate 40000`
@@ -66,12 +69,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|cold|churn|gray|stall|direct]",
+		Use:       "bench [steady|capacity|search|cold|churn|mixed|gray|stall|direct]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "gray", "stall", "direct"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "mixed", "gray", "stall", "direct"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -86,6 +89,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntSliceVar(&c.options.Shards, "shards", nil, "`indexes` of the shards to load (default: all)")
 	flags.StringVar((*string)(&c.options.Operation), "operation", "payment", "payment, get, token-read, or set, which needs the role read_write")
 	flags.IntVar(&c.options.AccountCount, "accounts", 1_000_000, "accounts or keys per shard; cold has its own default")
+	flags.IntVar(&c.options.CrossShardPercent, "cross-shard-percent", 0, "give each account its own hash tag, and send this `share` of the payments to another shard (mixed: 80)")
 	flags.IntVar(&c.options.ValueSize, "value-size", 100, "`bytes` per value for get, set and token-read")
 	flags.Uint64Var(&c.options.Seed, "seed", 0, "seed of the payments and faults; use each once per cluster (default: random)")
 	flags.IntVar(&c.options.Client.ConnectionCount, "connections", 8, "connections per primary")
@@ -213,6 +217,12 @@ func (c *benchCommand) resolveCluster() error {
 func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 	for _, kind := range c.faultKinds {
 		c.churn.FaultKinds = append(c.churn.FaultKinds, bench.EventKind(kind))
+	}
+	if c.options.HasCustomerTags = command.Flags().Changed("cross-shard-percent"); scenario == "mixed" {
+		if !c.options.HasCustomerTags {
+			c.options.HasCustomerTags, c.options.CrossShardPercent = true, 80
+		}
+		c.schedule.Rate, scenario = cmp.Or(c.schedule.Rate, 10_000), "churn"
 	}
 	switch scenario {
 	case "steady":

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -61,6 +62,9 @@ type Options struct {
 	Seed uint64
 	// AccountCount is per shard. The default is 1,000,000.
 	AccountCount int
+	// HasCustomerTags gives each account its own hash tag. CrossShardPercent of the payments then go to another of Shards.
+	HasCustomerTags   bool
+	CrossShardPercent int
 	// IsCold selects the workload with declines and old duplicates.
 	IsCold bool
 	// HasTimeOrderedIDs ends each payment key in a UUIDv7.
@@ -113,6 +117,7 @@ type Bench struct {
 	client      *client.Client
 	stockClient paymentSender // Nil with LibraryCascade.
 	streams     []stream
+	customers   *customers  // Nil without HasCustomerTags.
 	mismatches  mismatchLog // Of token reads and transactions.
 
 	logMutex sync.Mutex
@@ -187,15 +192,22 @@ func (b *Bench) listAllShards() (shards []int) {
 	return shards
 }
 
-func (b *Bench) prepareStreams(ctx context.Context) error {
+func (b *Bench) prepareStreams(ctx context.Context) (err error) {
 	shardCount := b.client.ShardCount()
 	if len(b.options.Shards) == 0 {
 		b.options.Shards = b.listAllShards()
 	}
-	for _, shard := range b.options.Shards {
-		if shard < 0 || shard >= shardCount || b.findStream(shard) != nil {
+	for index, shard := range b.options.Shards {
+		if shard < 0 || shard >= shardCount || slices.Contains(b.options.Shards[:index], shard) {
 			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
 		}
+	}
+	if b.options.HasCustomerTags {
+		if b.customers, err = newCustomers(b.client, &b.options); err != nil {
+			return err
+		}
+	}
+	for _, shard := range b.options.Shards {
 		// One slot per shard, because any two accounts may meet in a payment.
 		hashTag, err := b.findUnusedHashTag(ctx, shard)
 		if err != nil {
@@ -243,6 +255,9 @@ func (b *Bench) newSource(hashTag string, seed uint64) (source, error) {
 		payments := newLedger(b.client, hashTag, seed, &b.options)
 		if b.stockClient != nil {
 			payments.transferBatch = b.stockClient.TransferBatch
+		}
+		if b.customers != nil {
+			b.customers.add(payments)
 		}
 		return payments, nil
 	case OperationGet, OperationSet, OperationTokenRead:

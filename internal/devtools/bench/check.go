@@ -45,6 +45,11 @@ func (b *Bench) Check(ctx context.Context) (Check, error) {
 		return Check{}, err
 	}
 	start := time.Now()
+	if b.customers != nil {
+		if err := b.customers.settle(ctx, b.streams); err != nil {
+			return Check{}, err
+		}
+	}
 	var total Check
 	var mutex sync.Mutex
 	err := b.forEachStream(ctx, func(ctx context.Context, stream stream) error {

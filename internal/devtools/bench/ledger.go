@@ -8,14 +8,22 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/devtools/bench/load"
 	"example.com/cascade/internal/model/gtid"
 )
 
-// keysPerRequest is the size of the batches that load and check keys.
-const keysPerRequest = 500
+const (
+	// keysPerRequest is the size of the batches that load and check keys.
+	keysPerRequest = 500
+	// statusIndex is the position of the status in the reply to buildRecordCommand.
+	statusIndex = 4
+	// settlementTimeout is how long the record of an acknowledged payment may stay pending.
+	settlementTimeout = 30 * time.Second
+)
 
 // acknowledgement is a payment's index in the workload and its token.
 type acknowledgement struct {
@@ -34,6 +42,9 @@ type ledger struct {
 	formatID      func(*load.Payment) string
 	checkInterval uint64
 	allowsExpiry  bool
+	// Unless customers is nil, it replaces hashTag, and shardNumber is this ledger's index in it.
+	customers   *customers
+	shardNumber int
 
 	// tokenDigest is the sum of hashToken over the acknowledged payments whose
 	// records check reads.
@@ -62,16 +73,29 @@ func newLedger(clusterClient *client.Client, hashTag string, seed uint64, option
 	}
 }
 
+func (l *ledger) getHashTag(account int) string {
+	if l.customers == nil {
+		return l.hashTag
+	}
+	return l.customers.formatTag(l.customers.tagNumbers[l.shardNumber][account])
+}
+
 func (l *ledger) formatAccountKey(account int) string {
+	if l.customers != nil {
+		return "a:" + l.getHashTag(account)
+	}
 	return "a:" + l.hashTag + ":" + strconv.Itoa(account)
 }
 
 func (l *ledger) buildPayment(index uint64) client.Payment {
-	payment := l.workload.Payment(index)
+	payment, payee := l.workload.Payment(index), l
+	if l.customers != nil {
+		payee = l.customers.choosePayee(l, payment.Index)
+	}
 	return client.Payment{
-		Key:    "p:" + l.hashTag + ":" + l.formatID(&payment),
+		Key:    "p:" + l.getHashTag(payment.From) + ":" + l.formatID(&payment),
 		From:   l.formatAccountKey(payment.From),
-		To:     l.formatAccountKey(payment.To),
+		To:     payee.formatAccountKey(payment.To),
 		Amount: payment.Amount,
 		Memo:   string(payment.Memo[:]),
 	}
@@ -84,6 +108,10 @@ func hashToken(index uint64, id gtid.GTID) uint64 {
 func (l *ledger) prepare(ctx context.Context) error {
 	balance := strconv.FormatInt(load.OpeningBalance, 10)
 	return forEachRange(ctx, l.workload.AccountCount(), keysPerRequest, func(ctx context.Context, first, end int) error {
+		if l.customers != nil { // A read may be sent twice, and so may SETNX.
+			_, err := l.readEachAccount(ctx, first, end, "SETNX", balance)
+			return err
+		}
 		command := []string{"MSET"}
 		for account := first; account < end; account++ {
 			command = append(command, l.formatAccountKey(account), balance)
@@ -91,6 +119,22 @@ func (l *ledger) prepare(ctx context.Context) error {
 		reply, _ := l.client.Write(ctx, command...)
 		return reply.Error()
 	})
+}
+
+// readEachAccount sends one command for each account from first up to end, and returns their replies.
+func (l *ledger) readEachAccount(ctx context.Context, first, end int, name string, operands ...string) (values []string, err error) {
+	commands := make([][]string, end-first)
+	for offset := range commands {
+		commands[offset] = append([]string{name, l.formatAccountKey(first + offset)}, operands...)
+	}
+	for _, reply := range l.client.ReadBatch(ctx, commands) {
+		value, err := reply.ToAny()
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return nil, err
+		}
+		values = append(values, fmt.Sprint(value))
+	}
+	return values, nil
 }
 
 func (l *ledger) send(ctx context.Context, batch load.Batch) load.Outcome {
@@ -177,12 +221,12 @@ func (l *ledger) checkRecords(ctx context.Context, recordCount int) error {
 		}
 		var digest uint64
 		var absent []client.Payment
-		for offset, reply := range l.client.ReadBatch(ctx, commands) {
+		for offset, reply := range l.readSettledRecords(ctx, commands) {
 			if fields, _ := reply.ToArray(); l.allowsExpiry && len(fields) > 0 && fields[0].IsNil() {
 				absent = append(absent, payments[offset])
 				continue
 			}
-			id, err := compareRecord(payments[offset], reply)
+			id, err := compareRecord(payments[offset], reply, false)
 			if err != nil {
 				return err
 			}
@@ -197,6 +241,20 @@ func (l *ledger) checkRecords(ctx context.Context, recordCount int) error {
 		return fmt.Errorf("%w: a payment is stored with another GTID than it was acknowledged with", ErrMismatch)
 	}
 	return err
+}
+
+// readSettledRecords waits for the records that are still pending, as they may briefly be after an acknowledgement.
+func (l *ledger) readSettledRecords(ctx context.Context, commands [][]string) []client.Reply {
+	isPending := func(reply client.Reply) bool {
+		fields, _ := reply.AsStrSlice()
+		return len(fields) > statusIndex && fields[statusIndex] == "pending"
+	}
+	for deadline := time.Now().Add(settlementTimeout); ; {
+		replies := l.client.ReadBatch(ctx, commands)
+		if l.customers == nil || !slices.ContainsFunc(replies, isPending) || time.Now().After(deadline) || !wakeup.Sleep(ctx, pendingRetryInterval) {
+			return replies
+		}
+	}
 }
 
 func (l *ledger) checkExpired(ctx context.Context, payments []client.Payment) error {
@@ -215,14 +273,16 @@ func buildRecordCommand(payment client.Payment) []string {
 
 // compareRecord checks the stored record of an acknowledged payment and
 // returns its GTID.
-func compareRecord(payment client.Payment, reply client.Reply) (gtid.GTID, error) {
+func compareRecord(payment client.Payment, reply client.Reply, mayBePending bool) (gtid.GTID, error) {
 	fields, err := reply.AsStrSlice()
 	if err != nil {
 		return gtid.GTID{}, fmt.Errorf("read payment key=%s: %w", payment.Key, err)
 	}
 	expected := []string{payment.From, payment.To, strconv.FormatInt(payment.Amount, 10), payment.Memo, "ok"}
 	if payment.Amount == load.DeclinedAmount {
-		expected[len(expected)-1] = "insufficient"
+		expected[statusIndex] = "insufficient"
+	} else if mayBePending && len(fields) > statusIndex && fields[statusIndex] == "pending" {
+		expected[statusIndex] = "pending"
 	}
 	if len(fields) != len(expected)+1 || !slices.Equal(fields[:len(expected)], expected) {
 		return gtid.GTID{}, fmt.Errorf("%w: acknowledged payment key=%s has fields %.40q, expected %.40q",
@@ -236,13 +296,14 @@ func compareRecord(payment client.Payment, reply client.Reply) (gtid.GTID, error
 }
 
 func (l *ledger) checkBalances(ctx context.Context, sentCount uint64) error {
-	balances := l.workload.ComputeBalances(sentCount)
+	var balances []int64
+	if l.customers != nil {
+		balances = l.customers.balances[l.shardNumber]
+	} else {
+		balances = l.workload.ComputeBalances(sentCount)
+	}
 	return forEachRange(ctx, len(balances), keysPerRequest, func(ctx context.Context, first, end int) error {
-		command := []string{"MGET"}
-		for account := first; account < end; account++ {
-			command = append(command, l.formatAccountKey(account))
-		}
-		actual, err := l.client.Read(ctx, command...).AsStrSlice()
+		actual, err := l.readBalances(ctx, first, end)
 		if err != nil {
 			return fmt.Errorf("read balances: %w", err)
 		}
@@ -251,9 +312,20 @@ func (l *ledger) checkBalances(ctx context.Context, sentCount uint64) error {
 		}
 		for offset, expected := range balances[first:end] {
 			if actual[offset] != strconv.FormatInt(expected, 10) {
-				return fmt.Errorf("%w: key=%s has balance=%q, expected %d", ErrMismatch, command[1+offset], actual[offset], expected)
+				return fmt.Errorf("%w: key=%s has balance=%q, expected %d", ErrMismatch, l.formatAccountKey(first+offset), actual[offset], expected)
 			}
 		}
 		return nil
 	})
+}
+
+func (l *ledger) readBalances(ctx context.Context, first, end int) ([]string, error) {
+	if l.customers != nil {
+		return l.readEachAccount(ctx, first, end, "GET")
+	}
+	command := []string{"MGET"}
+	for account := first; account < end; account++ {
+		command = append(command, l.formatAccountKey(account))
+	}
+	return l.client.Read(ctx, command...).AsStrSlice()
 }

@@ -25,9 +25,10 @@ type Report struct {
 	Environment load.Environment `json:"environment"`
 	ShardCount  int              `json:"shards"`
 	// AccountCount and ConnectionCount are per shard.
-	AccountCount    int `json:"accounts"`
-	ConnectionCount int `json:"connections"`
-	MaxBatchSize    int `json:"batch_size"`
+	AccountCount      int `json:"accounts"`
+	ConnectionCount   int `json:"connections"`
+	MaxBatchSize      int `json:"batch_size"`
+	CrossShardPercent int `json:"cross_shard_percent,omitempty"`
 
 	Runs []Result `json:"runs"`
 	// HighestRate is the result of a search, per shard.
@@ -39,16 +40,17 @@ type Report struct {
 // NewReport returns a report that describes b and has no runs yet.
 func (b *Bench) NewReport(scenario string, environment load.Environment) *Report {
 	return &Report{
-		Version:         ReportVersion,
-		Scenario:        scenario,
-		Operation:       b.options.Operation,
-		Library:         b.options.Library,
-		Seed:            b.options.Seed,
-		Environment:     environment,
-		ShardCount:      len(b.streams),
-		AccountCount:    b.options.AccountCount,
-		ConnectionCount: b.options.Client.ConnectionCount,
-		MaxBatchSize:    b.options.MaxBatchSize,
+		Version:           ReportVersion,
+		Scenario:          scenario,
+		Operation:         b.options.Operation,
+		Library:           b.options.Library,
+		Seed:              b.options.Seed,
+		Environment:       environment,
+		ShardCount:        len(b.streams),
+		AccountCount:      b.options.AccountCount,
+		ConnectionCount:   b.options.Client.ConnectionCount,
+		MaxBatchSize:      b.options.MaxBatchSize,
+		CrossShardPercent: b.options.CrossShardPercent,
 	}
 }
 

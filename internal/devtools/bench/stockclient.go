@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // Library is the client library that sends the payments.
@@ -32,6 +35,9 @@ const (
 	applicationRetryInterval = 10 * time.Millisecond
 	applicationRetryTimeout  = 2 * time.Minute
 )
+
+// pendingRetryInterval separates the attempts of a payment that waits for its credit.
+const pendingRetryInterval = 10 * time.Millisecond
 
 // paymentSender is a connected client library.
 type paymentSender interface {
@@ -69,14 +75,17 @@ func connectValkeyGo(target client.Options) (paymentSender, error) {
 }
 
 func (c valkeyGoClient) TransferBatch(ctx context.Context, payments []client.Payment) []client.TransferResult {
+	buildCommand := func(payment client.Payment) valkey.Completed {
+		return c.B().Arbitrary("TRANSFER").Keys(payment.Key, payment.From).Args(payment.To, strconv.FormatInt(payment.Amount, 10), "MEMO", payment.Memo).Build()
+	}
 	commands := make(valkey.Commands, len(payments))
 	for index, payment := range payments {
-		commands[index] = c.B().Arbitrary("TRANSFER").Keys(payment.Key, payment.From, payment.To).
-			Args(strconv.FormatInt(payment.Amount, 10), "MEMO", payment.Memo).Build()
+		commands[index] = buildCommand(payment)
 	}
 	results := make([]client.TransferResult, len(payments))
 	for index, reply := range c.DoMulti(ctx, commands...) {
 		results[index].Token, results[index].Err = parseTransferToken(reply.AsStrSlice())
+		waitForCredit(ctx, &results[index], func() ([]string, error) { return c.Do(ctx, buildCommand(payments[index])).AsStrSlice() })
 	}
 	return results
 }
@@ -103,6 +112,7 @@ func (p *goRedisPools) TransferBatch(ctx context.Context, payments []client.Paym
 	results := make([]client.TransferResult, len(payments))
 	for index, payment := range payments {
 		results[index].Token, results[index].Err = parseTransferToken(p.sendPayment(ctx, payment))
+		waitForCredit(ctx, &results[index], func() ([]string, error) { return p.sendPayment(ctx, payment) })
 	}
 	return results
 }
@@ -110,6 +120,9 @@ func (p *goRedisPools) TransferBatch(ctx context.Context, payments []client.Paym
 func (p *goRedisPools) sendPayment(ctx context.Context, payment client.Payment) ([]string, error) {
 	pool := p.pools[p.sentCount.Add(1)%uint64(len(p.pools))]
 	send := func() ([]string, error) {
+		if hashslot.Compute([]byte(payment.From)) != hashslot.Compute([]byte(payment.To)) {
+			return pool.FCall(ctx, "transfer", []string{payment.Key, payment.From}, payment.To, payment.Amount, "MEMO", payment.Memo).StringSlice()
+		}
 		return pool.FCall(ctx, "transfer", []string{payment.Key, payment.From, payment.To}, payment.Amount, "MEMO", payment.Memo).StringSlice()
 	}
 	if !p.isDirect {
@@ -124,11 +137,21 @@ func (p *goRedisPools) Close() {
 	}
 }
 
+// waitForCredit repeats a payment with send while its result is pending.
+func waitForCredit(ctx context.Context, result *client.TransferResult, send func() ([]string, error)) {
+	for start := time.Now(); errors.Is(result.Err, client.ErrPending) && time.Since(start) < applicationRetryTimeout && wakeup.Sleep(ctx, pendingRetryInterval); {
+		result.Token, result.Err = parseTransferToken(send())
+	}
+}
+
 func parseTransferToken(fields []string, err error) (client.Token, error) {
 	if err != nil {
 		return client.Token{}, err
 	}
-	if len(fields) != 2 {
+	if len(fields) == 2 && fields[0] == "pending" {
+		return client.Token{}, client.ErrPending
+	}
+	if len(fields) < 2 || fields[0] != "ok" && fields[0] != "duplicate" {
 		return client.Token{}, fmt.Errorf("TRANSFER returned %q, expected a status and a token", fields)
 	}
 	return client.ParseToken(fields[1])

@@ -73,7 +73,7 @@ func (r reader) readLatestPayment(ctx context.Context) error {
 		return errors.New("no payment has been acknowledged yet")
 	}
 	payment := r.ledger.buildPayment(latest.index)
-	id, err := compareRecord(payment, r.ledger.client.ReadAfterOn(ctx, r.address, latest.token, buildRecordCommand(payment)...))
+	id, err := compareRecord(payment, r.ledger.client.ReadAfterOn(ctx, r.address, latest.token, buildRecordCommand(payment)...), r.ledger.customers != nil)
 	if err == nil && id != latest.token.GTID {
 		err = fmt.Errorf("%w: payment key=%s has gtid=%s", ErrMismatch, payment.Key, id)
 	}

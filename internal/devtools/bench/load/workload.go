@@ -6,6 +6,7 @@ package load
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"iter"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -96,6 +97,22 @@ func (w *Workload) CountOriginals(paymentCount uint64) (originalCount int) {
 	return originalCount
 }
 
+// ListPaid yields every step-th payment from first up to end, unless it is a duplicate or declined. They have no ID or Memo.
+func (w *Workload) ListPaid(first, end, step uint64) iter.Seq[Payment] {
+	return func(yield func(Payment) bool) {
+		var source rand.PCG
+		for index := first; index < end; index += step {
+			if w.seedSource(&source, index) != 0 {
+				continue
+			}
+			payment := w.drawTransfer(&source)
+			if payment.Index = index; payment.Amount != DeclinedAmount && !yield(payment) {
+				return
+			}
+		}
+	}
+}
+
 // ComputeBalances returns every account's balance after the first
 // paymentCount payments.
 func (w *Workload) ComputeBalances(paymentCount uint64) []int64 {
@@ -105,15 +122,9 @@ func (w *Workload) ComputeBalances(paymentCount uint64) []int64 {
 	for worker := range changes {
 		group.Go(func() {
 			change := make([]int64, w.accountCount)
-			var source rand.PCG
-			for index := uint64(worker); index < paymentCount; index += uint64(len(changes)) {
-				if w.seedSource(&source, index) != 0 {
-					continue
-				}
-				if payment := w.drawTransfer(&source); payment.Amount != DeclinedAmount {
-					change[payment.From] -= payment.Amount
-					change[payment.To] += payment.Amount
-				}
+			for payment := range w.ListPaid(uint64(worker), paymentCount, uint64(len(changes))) {
+				change[payment.From] -= payment.Amount
+				change[payment.To] += payment.Amount
 			}
 			changes[worker] = change
 		})
