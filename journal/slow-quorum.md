@@ -34,3 +34,19 @@ The tester's script resumes after 8.7 s, with one election. The simulator elects
 ## What remains
 
 The executor answers `UNCERTAIN` after 3 s, and holds further writes until its frames commit. With commits slower than that, payments commit, but a client learns it only from a retry.
+
+## Fsyncs of 3 s on every voter
+
+The first payment after a kill was answered after 24 to 47 s, against the promised 30. The simulator needs 18 s: two fsyncs each for the promises, the epoch's first frame and the payment.
+The difference was in the executor. The payment's first attempt ends as `UNCERTAIN`, and its retry waited for the whole log, which by then ended in configuration frames.
+A failover has three more of those: the end of the joint membership, the removal of the dead primary, and the end of that change. Each took 6 s, and a retry waits for only 3.
+
+Those frames change no data, so no reply waits for them any more, and a token names the last write before them. Five voters as real processes, with a client that retries every 50 ms, three runs each:
+
+| seconds from the kill | first payment | second | third |
+|---|---|---|---|
+| before | 24, 24, 24 | 30, 30, 30 | 36, 42, 42 |
+| after | 18, 18, 18 | 30, 30, 30 | 36, 36, 36 |
+
+My runs of the old build never showed the tester's 29 to 47 s. A retry got through just before the dead primary's removal began. A write still waits for a sync that is in progress, so it takes 6 or 12 s.
+The first candidate gives up after 150 ms because its own disk is slow, which costs one of the six fsyncs. That stays, since another voter's disk is usually fast.

@@ -159,7 +159,7 @@ func (e *execution) getLatestGTID() gtid.GTID {
 	if e.hasWritten {
 		return e.gtid
 	}
-	return gtid.GTID{Epoch: e.gtid.Epoch, Sequence: e.gtid.Sequence - 1}
+	return gtid.GTID{Epoch: e.gtid.Epoch, Sequence: e.transaction.StateEnd()}
 }
 
 // writeToken replaces the id of an old transaction by a later one if it would be refused as ambiguous.

@@ -38,9 +38,10 @@ type Reader interface {
 // write methods must copy their arguments.
 type Transaction interface {
 	Reader
-	// GTID returns the GTID that the transaction gets if it writes. The GTID
-	// before it is always of the same epoch, because an epoch starts with a frame.
+	// GTID returns the GTID that the transaction gets if it writes.
 	GTID() gtid.GTID
+	// StateEnd returns a sequence of the same epoch that covers all earlier transactions. It commits before the reply is sent.
+	StateEnd() gtid.Sequence
 	// Clock returns the bounds on the current time.
 	Clock() shardclock.Interval
 	// Horizons says which records have expired. Get may still return them.

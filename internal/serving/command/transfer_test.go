@@ -43,6 +43,8 @@ func newPaymentFixture(t testing.TB) *paymentFixture {
 
 func (*paymentFixture) GTID() gtid.GTID { return gtid.GTID{Epoch: 12, Sequence: 5_000_000_000} }
 
+func (f *paymentFixture) StateEnd() gtid.Sequence { return f.GTID().Sequence - 1 }
+
 func (*paymentFixture) Clock() shardclock.Interval {
 	return shardclock.Interval{Latest: time.UnixMilli(1_800_000_000_000)}
 }

@@ -96,7 +96,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 			return false
 		}
 	}
-	group.Stream.lastSeen = gtid.GTID{Epoch: p.epoch, Sequence: p.last}
+	group.Stream.lastSeen = gtid.GTID{Epoch: p.epoch, Sequence: p.controlFrames.trim(p.last)}
 	return true
 }
 
@@ -171,6 +171,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 		}
 	}
 	p.transaction.begin(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay, group, request)
+	p.transaction.stateEnd = p.controlFrames.trim(p.last)
 	if err := p.interpreter.Execute(request.call, precomputation, p.transaction, &group.Replies); err != nil {
 		return err
 	}

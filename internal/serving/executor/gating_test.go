@@ -231,6 +231,46 @@ func TestStalledPrimaryProposesControlFrame(t *testing.T) {
 	})
 }
 
+// On slow disks each change of the ack set after a failover takes longer than a request waits.
+func TestRetryWaitsForNoControlFrame(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("MSET {a}from 10 {a}to 0")
+		payment := f.newClient().submit("TRANSFER {a}paid {a}from {a}to 3")
+		f.advanceClock(defaultLimits.commitTimeout)
+		payment.expectReplies("-uncertain")
+		for range 2 {
+			f.Update(func(progress *shard.Progress) { progress.NeedsControlFrame = true })
+			synctest.Wait()
+		}
+		retry := f.newClient().submit("TRANSFER {a}paid {a}from {a}to 3", "WITHGTID {a} SETNX {a}to 0")
+		f.Confirm()
+		retry.expectNoReply()
+
+		f.Update(func(progress *shard.Progress) { progress.Commit = 3 })
+		retry.expectNoReply()
+		f.Confirm()
+		retry.expectReplies("[duplicate 0:1:3]", "[0 0:1:3]")
+	})
+}
+
+// The next epoch gives the sequence of a discarded control frame to a write.
+func TestWriteWaitsForCommitAtSequenceOfDiscardedControlFrame(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		for range 2 {
+			f.Update(func(progress *shard.Progress) { progress.NeedsControlFrame = true })
+			synctest.Wait()
+		}
+		f.Follow(2, "other")
+		f.DiscardFrames(3)
+		f.Promote(3)
+		write := f.newClient().submit("WITHGTID {a} SET {a} 1")
+		f.advanceClock(0)
+		write.expectNoReply()
+		f.Commit()
+		write.expectReplies("[OK 0:3:3]")
+	})
+}
+
 // listAmplifiedWrites returns a pipeline of small requests with large write sets.
 func (f *fixture) listAmplifiedWrites() []string {
 	value := strings.Repeat("x", 3<<20)

@@ -34,6 +34,8 @@ type pipeline struct {
 	epoch gtid.Epoch
 	// proposed is the last sequence that the executor has proposed in epoch.
 	proposed gtid.Sequence
+	// controlFrames is the last run of consecutive control frames in epoch.
+	controlFrames controlFrameRun
 
 	// overlay and interpreter are nil while the node cannot execute.
 	overlay     *overlay
@@ -64,6 +66,8 @@ type batch struct {
 	groups []*Group
 	// The batch saw the state up to sequence first-1, and wrote up to last.
 	first, last gtid.Sequence
+	// stateEnd must commit before the replies are sent. It is last, without any control frames at the end.
+	stateEnd    gtid.Sequence
 	payloadSize int
 	// round is the confirmation round of a batch that has no frame.
 	round    uint64
@@ -141,7 +145,7 @@ func (p *pipeline) receive() {
 func (p *pipeline) release(progress shard.Progress) {
 	safeCount := 0
 	for index, sealed := range p.sealed {
-		if sealed.last > progress.Commit {
+		if sealed.stateEnd > progress.Commit {
 			break
 		}
 		if sealed.hasFrame() || sealed.round <= progress.ConfirmedRound {
@@ -179,9 +183,9 @@ func (p *pipeline) updateOverlay() {
 		p.dropOverlay()
 		return
 	}
-	// After a stall, the node's own frames must commit before it takes more writes.
+	// After a stall, the node's own writes must commit before it takes more writes.
 	// Unresolved requests precede the queued ones of their streams.
-	if p.overlay != nil || p.progress.Commit < p.proposed || len(p.unresolved) > 0 {
+	if p.overlay != nil || p.progress.Commit < p.controlFrames.trim(p.proposed) || len(p.unresolved) > 0 {
 		return
 	}
 	// C5: every frame of the log must be visible before anything is executed.
@@ -190,7 +194,7 @@ func (p *pipeline) updateOverlay() {
 		return
 	}
 	p.interpreter = command.NewInterpreter(p.settings)
-	p.inheritedSequence.Store(uint64(p.last))
+	p.inheritedSequence.Store(uint64(p.controlFrames.trim(p.last)))
 	p.servingEpoch.Store(uint64(p.epoch))
 }
 
@@ -289,7 +293,7 @@ func (p *pipeline) finishSeal(err error) {
 		p.proposed = p.open.last
 	}
 	p.uncommittedSize += p.open.payloadSize
-	p.open.sealedAt = p.now
+	p.open.sealedAt, p.open.stateEnd = p.now, p.controlFrames.trim(p.open.last)
 	p.sealed = append(p.sealed, p.open)
 	if count := len(p.unusedBatches); count > 0 {
 		p.open, p.unusedBatches = p.unusedBatches[count-1], p.unusedBatches[:count-1]

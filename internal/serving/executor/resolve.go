@@ -27,7 +27,7 @@ func (p *pipeline) abandonEpoch() {
 		p.unresolved = append(p.unresolved, unresolvedBatch{*sealed, p.epoch, p.proposed, p.now.Add(p.limits.resolveTimeout)})
 		sealed.groups = nil
 	})
-	p.proposed = 0
+	p.proposed, p.controlFrames = 0, controlFrameRun{}
 }
 
 // resolveBatches sends the replies of the frames that have committed after all,

@@ -3,10 +3,22 @@ package executor
 import (
 	"errors"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
 // These frames come from the node itself, and each takes one sequence between two batches.
+
+// controlFrameRun holds the sequences in (after, last]. Control frames change no data, so no reply waits for their commit.
+type controlFrameRun struct{ after, last gtid.Sequence }
+
+// trim returns sequence, or the one before the run if sequence ends it.
+func (r controlFrameRun) trim(sequence gtid.Sequence) gtid.Sequence {
+	if sequence == r.last {
+		return r.after
+	}
+	return sequence
+}
 
 func (p *pipeline) proposeChecksum(results chan<- checksumResult) {
 	p.sealOpenBatch()
@@ -36,6 +48,7 @@ func (p *pipeline) proposeControlFrame() bool {
 		return false
 	}
 	p.last, p.proposed, p.failure = next, next, err
+	p.controlFrames = controlFrameRun{after: p.controlFrames.trim(next - 1), last: next}
 	return true
 }
 

@@ -35,6 +35,7 @@ type transaction struct {
 	guardedReader
 
 	id            gtid.GTID
+	stateEnd      gtid.Sequence
 	clock         shardclock.Interval
 	horizons      writeset.Horizons
 	formatVersion shard.FormatVersion
@@ -65,6 +66,9 @@ func newTransaction(engine storage.Reader) *transaction {
 
 // GTID implements command.Transaction.
 func (t *transaction) GTID() gtid.GTID { return t.id }
+
+// StateEnd implements command.Transaction.
+func (t *transaction) StateEnd() gtid.Sequence { return t.stateEnd }
 
 // Clock implements command.Transaction.
 func (t *transaction) Clock() shardclock.Interval { return t.clock }

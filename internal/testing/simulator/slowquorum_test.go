@@ -71,6 +71,16 @@ func TestQuorumWithSlowDiskElectsAndCommits(t *testing.T) {
 	}
 }
 
+func TestWritesResumeWithSlowDiskOnEveryVoter(t *testing.T) {
+	runLongScenario(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.syncDelay = 3 * time.Second
+		}
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(resumeTimeout)
+	}, useOnlyVoters, useSparseLoad)
+}
+
 func TestPrimaryStaysWhileEveryQuorumHasSlowDisk(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		for _, id := range []string{"voter2", "voter5"} {

@@ -178,6 +178,9 @@ func (s *Store) put(space map[string][]byte, key, value []byte) {
 // GTID implements command.Transaction.
 func (s *Store) GTID() gtid.GTID { return s.Next }
 
+// StateEnd implements command.Transaction.
+func (s *Store) StateEnd() gtid.Sequence { return s.Next.Sequence - 1 }
+
 // Clock implements command.Transaction.
 func (s *Store) Clock() shardclock.Interval { return s.Now }
 
