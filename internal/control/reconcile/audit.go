@@ -1,0 +1,135 @@
+// Package reconcile compares the two ends of a channel, and finds the payments of which a forced
+// failover has lost one half. It has no I/O: the controller reads for it, and applies the repairs.
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/cascade/internal/model/channel"
+)
+
+// ErrDiverged means that the ends hold different entries or outcomes under one number, so that neither can repair the other.
+var ErrDiverged = errors.New("the ends of the channel have diverged")
+
+// Cut holds three linearizable reads of a channel, in the order in which they were made. An absent end is zero.
+// Without a loss, all that Earlier has settled is in Inbound, and all that Inbound has decided is in Later.
+type Cut struct {
+	Earlier channel.Outbound
+	Inbound channel.Inbound
+	Later   channel.Outbound
+}
+
+// Totals accounts for the money that has entered channels: Debited + LostDebits = Credited + Refunded + InTransit + LostCredits.
+// Each amount wraps at 2^64.
+type Totals struct {
+	Debited  uint64 `json:"debited,string"`
+	Credited uint64 `json:"credited,string"`
+	Refunded uint64 `json:"refunded,string"`
+	// InTransit awaits its credit or its refund.
+	InTransit uint64 `json:"in_transit,string"`
+	// LostDebits is credited without a debit, and LostCredits debited and settled without a credit.
+	LostDebits  uint64 `json:"lost_debits,string"`
+	LostCredits uint64 `json:"lost_credits,string"`
+}
+
+// Add adds other to t.
+func (t *Totals) Add(other Totals) {
+	*t = Totals{
+		t.Debited + other.Debited, t.Credited + other.Credited, t.Refunded + other.Refunded,
+		t.InTransit + other.InTransit, t.LostDebits + other.LostDebits, t.LostCredits + other.LostCredits,
+	}
+}
+
+// outcomes summarizes the entries that one end has decided or settled.
+type outcomes struct {
+	position                     channel.Position
+	rejectedTotal, rejectionHash uint64
+}
+
+// Audit checks one Cut. It continues the outcomes of the end that is behind with the journal of the
+// other, and must arrive at that end's hashes and totals. Both then agree on every entry that they share.
+type Audit struct {
+	cut             Cut
+	current, target outcomes
+	journal         Range
+	loss            Loss
+}
+
+// NewAudit returns the audit of channel id. Call AddBatches while GetUnread has a range, and then Finish.
+func NewAudit(id channel.ID, cut Cut) *Audit {
+	applied, sent, settled := cut.Inbound.Applied, cut.Later.Sent, cut.Later.Settled
+	a := &Audit{
+		cut:     cut,
+		current: outcomes{applied, applied.Total - cut.Inbound.CreditedTotal, cut.Inbound.Rejections},
+		target:  outcomes{settled, cut.Later.RefundedTotal, cut.Later.Rejections},
+	}
+	isInbound := applied.Number > settled.Number
+	if isInbound {
+		a.current, a.target = a.target, a.current
+	}
+	a.journal = Range{id, isInbound, a.current.position.Number, a.target.position.Number}
+	if applied.Number > sent.Number {
+		a.loss = Loss{Half: HalfDebit, Range: Range{id, true, sent.Number, applied.Number}}
+	} else if cut.Earlier.Settled.Number > applied.Number && !isInbound {
+		a.loss = Loss{Half: HalfCredit, Range: a.journal}
+	}
+	return a
+}
+
+// GetUnread returns the part of a journal that the audit still needs.
+func (a *Audit) GetUnread() Range { return a.journal }
+
+// AddBatches takes what the journal holds after the start of GetUnread.
+func (a *Audit) AddBatches(batches []channel.Batch) error {
+	batches, err := a.journal.Take(batches)
+	for _, batch := range batches {
+		for entry, encoded := range batch.Entries.List() {
+			if err := a.addEntry(entry, encoded, batch.Rejected); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func (a *Audit) addEntry(entry *channel.Entry, encoded []byte, rejected channel.Rejections) error {
+	a.current.position = a.current.position.Advance(entry, encoded)
+	position := a.current.position
+	if sent := a.cut.Later.Sent; position.Number == sent.Number && !position.Matches(sent) {
+		return fmt.Errorf("%w: the source's entries up to number=%d are not those that the destination has decided", ErrDiverged, sent.Number)
+	}
+	reason := rejected.FindReason(position.Number)
+	if reason != 0 {
+		a.current.rejectedTotal += entry.GetMovedAmount()
+		a.current.rejectionHash = channel.Rejection{Number: position.Number, Reason: reason}.ExtendHash(a.current.rejectionHash)
+	}
+	if a.loss.Half != "" && position.Number > a.loss.After && isHalfPayment(entry, reason) {
+		a.loss.Count++
+		a.loss.Amount += entry.GetMovedAmount()
+	}
+	return nil
+}
+
+// Finish returns the channel's totals. The Loss is nil if each debit is credited, refunded or in transit, and each credit has its debit.
+func (a *Audit) Finish() (Totals, *Loss, error) {
+	current, target := a.current, a.target
+	if !current.position.Matches(target.position) || current.position.Total != target.position.Total {
+		return Totals{}, nil, fmt.Errorf("%w: they hold different entries up to number=%d", ErrDiverged, target.position.Number)
+	}
+	if current.rejectedTotal != target.rejectedTotal || current.rejectionHash != target.rejectionHash {
+		return Totals{}, nil, fmt.Errorf("%w: they have rejected different entries up to number=%d", ErrDiverged, target.position.Number)
+	}
+	totals := Totals{Debited: a.cut.Later.Sent.Total, Credited: a.cut.Inbound.CreditedTotal, Refunded: a.cut.Later.RefundedTotal}
+	loss := &a.loss
+	switch loss.Half {
+	case HalfDebit:
+		totals.LostDebits = loss.Amount
+	case HalfCredit:
+		totals.LostCredits = loss.Amount
+	default:
+		loss = nil
+	}
+	totals.InTransit = totals.Debited + totals.LostDebits - totals.Credited - totals.Refunded - totals.LostCredits
+	return totals, loss, nil
+}

@@ -1,0 +1,99 @@
+package reconcile
+
+import (
+	"fmt"
+
+	"example.com/cascade/internal/model/channel"
+)
+
+// maxBatchSize bounds the transaction of a repair.
+const maxBatchSize = 64 << 10
+
+// Half is the part of a payment that one shard executes.
+type Half string
+
+// The halves.
+const (
+	HalfDebit  Half = "debit"
+	HalfCredit Half = "credit"
+)
+
+// Range names the entries after After, up to Last, in the journal of one end of a channel.
+type Range struct {
+	channel.ID
+	// IsInbound selects the destination's journal.
+	IsInbound bool   `json:"inbound"`
+	After     uint64 `json:"after"`
+	Last      uint64 `json:"last"`
+}
+
+// IsEmpty reports whether the range has no entry.
+func (r *Range) IsEmpty() bool { return r.After >= r.Last }
+
+// GetShard returns the shard that holds the journal.
+func (r *Range) GetShard() int {
+	if r.IsInbound {
+		return r.Destination
+	}
+	return r.Source
+}
+
+// Take returns the entries of batches that are in the range, in batches of about maxBatchSize, and removes
+// them from the range. It fails unless they start it.
+func (r *Range) Take(batches []channel.Batch) (taken []channel.Batch, err error) {
+	for _, batch := range batches {
+		position := batch.Previous
+		for entry, encoded := range batch.Entries.List() {
+			previous := position
+			if position = position.Advance(entry, encoded); previous.Number != r.After || r.IsEmpty() {
+				continue
+			}
+			if len(taken) == 0 || len(taken[len(taken)-1].Entries) >= maxBatchSize {
+				taken = append(taken, channel.Batch{Previous: previous})
+			}
+			last := &taken[len(taken)-1]
+			last.Entries, r.After = append(last.Entries, encoded...), position.Number
+			if reason := batch.Rejected.FindReason(position.Number); reason != 0 {
+				last.Rejected = append(last.Rejected, channel.Rejection{Number: position.Number, Reason: reason})
+			}
+		}
+	}
+	if len(taken) == 0 {
+		return nil, fmt.Errorf("the journal of shard=%d lacks the entry number=%d; it expires with payment_retention", r.GetShard(), r.After+1)
+	}
+	return taken, nil
+}
+
+// Loss describes the entries that one end of a channel has lost. Its Range is in the journal of the other, and stays there after a repair.
+type Loss struct {
+	Half Half `json:"lost"`
+	Range
+	// Count entries are half payments, which move Amount. The others were rejected, or only asked for a promise.
+	Count  uint64 `json:"count"`
+	Amount uint64 `json:"amount,string"`
+}
+
+// HalfPayment is a payment of which one half is lost.
+type HalfPayment struct {
+	Lost Half `json:"lost"`
+	channel.ID
+	Key    string `json:"key"`
+	From   string `json:"from"`
+	To     string `json:"to"`
+	Amount int64  `json:"amount"`
+}
+
+func isHalfPayment(entry *channel.Entry, reason channel.Reason) bool {
+	return reason == 0 && entry.GetMovedAmount() > 0
+}
+
+// ListHalfPayments returns those of batch, which is a part of the loss.
+func (l *Loss) ListHalfPayments(batch channel.Batch) (payments []HalfPayment) {
+	number := batch.Previous.Number
+	for entry := range batch.Entries.List() {
+		if number++; isHalfPayment(entry, batch.Rejected.FindReason(number)) {
+			payments = append(payments, HalfPayment{l.Half, l.ID, string(entry.Key), string(entry.From), string(entry.To), entry.Amount})
+		}
+	}
+	return payments
+}
