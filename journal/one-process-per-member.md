@@ -24,13 +24,26 @@ so the last commit could be one that no replica had. It now waits until they hav
 ## A disk on another machine
 
 A different `/etc/machine-id` used to erase the incarnation, so voters that moved with their disks needed a forced failover. That check guarded against clones, but only some:
-a cloned machine keeps its id, and a container has none. Such a start now counts as a restart of the machine, which the marks check.
+a cloned machine keeps its id, and a container has none.
 
-**Limit.** An operator gives the address to a copy while the original runs. Let P, Q and the original be cut off from R, S and the copy, and from every mark store that the copy reaches.
+**First attempt, which opened a loss.** Such a start counted as a restart of the machine, which the marks check. If an operator gave the address to a copy while the original ran behind a partition, both counted.
+We listed that as having no fix, by the argument below. The argument holds only for a copy that looks like a restart, and a different machine id is a difference.
+`TestCopyAtAddressOfRunningVoterElectsNobody` shows the loss on that design: its mutant breaks durability 0.3 s into the first seed.
+
+| option | verdict |
+|---|---|
+| Always require a confirmation | Safe, but a shard whose machines are all replaced, as by a move of its volumes, would wait for one on each voter. |
+| A moved disk counts only if the other voters would win without it | Safe beside one running original, but refuses the case in which disks are moved: three of five machines are lost, and one disk is saved. |
+| A moved disk counts only in a unanimous election and commit | Safe, but a second kind of quorum in votes, commits, read leases and step-downs. Not built. |
+| A disk that was stopped cleanly counts | The original can be started again after the snapshot. Not built. |
+| No inheritance, unless confirmed or all members have moved (D12) | Built. One or two moved voters return through the primary, as any new incarnation does, and need nobody. |
+
+**The case of all members.** One original could still run, learn of the new primary from the store, and acknowledge in the name for which its copy votes. A first fix let the leader refuse each incarnation that a report had shown to be replaced.
+That knowledge died with the leader's process, so it was no invariant. Now a voter follows an epoch's leader only after a control message has reached it in that epoch. Vote requests and heartbeats are such messages, so a failover waits for nothing more.
+All members have restarted, so every epoch is new, and no original acknowledges in one.
+
+**Limit.** An operator gives the address to a copy with the same machine id while the original runs. Let P, Q and the original be cut off from R, S and the copy, and from every mark store that the copy reaches.
 The second side is then bit for bit that of a run in which P and Q are dead and the third machine has restarted, where an election is promised. The first side is that of a run in which R and S are dead, where
-commits are promised. So any rule loses a write in this run, or blocks one of the other two. For a copy on a machine with another id this is new: the old check refused it.
-
-Considered and not built: a moved disk counts only if the other voters would win without it. That is safe beside one running original, but refuses the case in which disks are moved:
-three of five machines are lost, and one disk is saved.
+commits are promised. So any rule loses a write in this run, or blocks one of the other two. Likewise, copies of all voters that are cut off from all originals cannot tell whether those run.
 
 Once a leader hears both processes, it asks which has the address and refuses the other. That one stays out until a message reaches it again.

@@ -11,21 +11,23 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	var hasOwnMemoryLimit bool
+	var options node.Options
 	command := addServeFlags(&cobra.Command{
 		Use:   "node --id ID",
 		Short: "Run one replica of one shard",
 		Long:  "Run one replica of one shard. On SIGINT or SIGTERM a primary hands over its role, then exits.",
 	}, func(ctx context.Context, process serveContext) error {
-		return serveNode(ctx, process, hasOwnMemoryLimit)
+		return serveNode(ctx, process, options)
 	})
-	command.Flags().BoolVar(&hasOwnMemoryLimit, "own-memory-limit", false, "do not divide the container's memory limit among the nodes of this host")
+	command.Flags().BoolVar(&options.HasOwnMemoryLimit, "own-memory-limit", false, "do not divide the container's memory limit among the nodes of this host")
+	command.Flags().StringVar(&options.StoppedMachineIDs, "confirm-stopped", "",
+		"state that the machine with this `machine_id`, from which the disk has moved, will never run the node again")
 	return command
 }
 
-func serveNode(ctx context.Context, process serveContext, hasOwnMemoryLimit bool) error {
-	options := node.Options{Cluster: process.cluster, NodeID: process.id, Network: process.network, FS: vfs.Default, Logger: process.logger}
-	options.HostMarkPath, options.HasOwnMemoryLimit = hostmark.GetPath(process.cluster.ID, process.id), hasOwnMemoryLimit
+func serveNode(ctx context.Context, process serveContext, options node.Options) error {
+	options.Cluster, options.NodeID, options.Network, options.Logger = process.cluster, process.id, process.network, process.logger
+	options.FS, options.HostMarkPath = vfs.Default, hostmark.GetPath(process.cluster.ID, process.id)
 	if process.emulation != nil {
 		emulatedFS := process.emulation.NewFS(process.id)
 		emulatedFS.HandlePowerLoss(process.logger)

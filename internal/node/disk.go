@@ -50,6 +50,7 @@ func (h *Host) openDirectory(path string) (err error) {
 	}
 	h.directory, err = datadir.Open(datadir.Options{
 		FS: stateFS{h.FS, &h.stateWaiter}, Path: path, ClusterID: h.Cluster.ID, Shard: h.spec.Shard, NodeID: h.NodeID, Logger: h.Logger,
+		StoppedMachineIDs: h.StoppedMachineIDs,
 	})
 	if err != nil {
 		return err

@@ -46,6 +46,8 @@ type Options struct {
 	HostMarkPath string
 	// HasOwnMemoryLimit says that no other node shares the memory limit of this process's control group.
 	HasOwnMemoryLimit bool
+	// StoppedMachineIDs is that of datadir.Options.
+	StoppedMachineIDs string
 }
 
 // Host holds what outlasts a replica: the store connection, the routes, the budgets and the admin listener.

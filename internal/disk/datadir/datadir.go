@@ -71,7 +71,9 @@ type Options struct {
 	NodeID    string
 	// MachineID defaults to the contents of /etc/machine-id on FS.
 	MachineID string
-	Logger    *slog.Logger
+	// StoppedMachineIDs is an operator's statement that those machines no longer run the node. It clears an equal MovedFrom (D12).
+	StoppedMachineIDs string
+	Logger            *slog.Logger
 }
 
 // Directory is a locked data directory. It is safe for concurrent use.
@@ -108,6 +110,9 @@ func Open(options Options) (*Directory, error) {
 	}
 	if err = d.load(options); err == nil {
 		err = d.finishReplacement()
+	}
+	if err == nil {
+		err = d.confirmMove(options.StoppedMachineIDs)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data_directory=%s: %w", d.Path, err), d.Close())
@@ -167,9 +172,9 @@ func (d *Directory) load(options Options) error {
 			return err
 		}
 	case recorded.MachineID != expected.MachineID:
-		// It may be a snapshot, as after any restart of a machine. The marks check that (D10).
-		d.logger.Warn("the disk has moved from another machine, which must no longer run this node",
-			"data_directory", d.Path, "recorded_machine_id", recorded.MachineID)
+		if err := d.recordMove(recorded.MachineID); err != nil {
+			return err
+		}
 	}
 	return d.writeIdentity(expected)
 }

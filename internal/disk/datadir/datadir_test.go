@@ -64,6 +64,8 @@ func createUsedDirectory(t *testing.T, options Options) {
 func TestOpenChecksIdentity(t *testing.T) {
 	withoutIncarnation := savedState
 	withoutIncarnation.Incarnation = ""
+	movedState := savedState
+	movedState.MovedFrom = "machine"
 	testCases := []struct {
 		name          string
 		change        func(*Options)
@@ -80,7 +82,9 @@ func TestOpenChecksIdentity(t *testing.T) {
 			o.Path += "-copy"
 		}, withoutIncarnation, "old,old"},
 		{"other node", func(o *Options) { o.NodeID = "other" }, withoutIncarnation, "old,old"},
-		{"other machine", func(o *Options) { o.MachineID = "other" }, savedState, "old,old"},
+		{"other machine", func(o *Options) { o.MachineID = "other" }, movedState, "old,old"},
+		{"other machine, confirmed", func(o *Options) { o.MachineID, o.StoppedMachineIDs = "other", "machine" }, savedState, "old,old"},
+		{"other machine, stale confirmation", func(o *Options) { o.MachineID, o.StoppedMachineIDs = "other", "earlier" }, movedState, "old,old"},
 		{"other shard", func(o *Options) { o.Shard = 2 }, shard.DurableState{}, ","},
 		{"other cluster", func(o *Options) { o.ClusterID = "other" }, shard.DurableState{}, ","},
 		{"no identity", func(o *Options) { requireNoError(t, os.Remove(o.Path+"/identity")) }, shard.DurableState{}, ","},

@@ -104,6 +104,9 @@ type DurableState struct {
 	// EndBeforeDamage, unless zero, is the sealed end that the log had before a start found it damaged. Until the
 	// log reaches it again, the votes of the node's predecessors count for no log that ends before it (D7).
 	EndBeforeDamage gtid.GTID `json:"end_before_damage,omitzero"`
+	// MovedFrom, unless empty, has the ids of the other machines on which the node's predecessors ran and may still run,
+	// separated by commas (D12). An earlier release drops it.
+	MovedFrom string `json:"moved_from,omitempty"`
 	// FormatVersion is the highest version that the node knows to be active.
 	FormatVersion FormatVersion `json:"format_version,omitempty"`
 	// Election is nil until the node knows the shard's Origin.

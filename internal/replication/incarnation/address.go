@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/pacing"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // address keeps two processes with one node's ID from counting as one member (D3). Any process can
@@ -13,10 +14,20 @@ type address struct {
 	probe       pacing.Pacer
 	// owners holds the incarnation that has last answered at each node's address.
 	owners map[string]string
+	// hasMoved holds the last Report.HasMoved of each node.
+	hasMoved map[string]bool
+	// epoch is what this process had promised when a control message last reached it.
+	epoch gtid.Epoch
 }
 
 // ConfirmAddress reports that a control message has reached this process.
 func (t *Tracker) ConfirmAddress() { t.address.isConfirmed = true }
+
+// RecordAddressEpoch reports the promise that this process has after handling a control message.
+func (t *Tracker) RecordAddressEpoch(epoch gtid.Epoch) { t.address.epoch = epoch }
+
+// HasAddressIn is false if this process may have lost its address before epoch began. It must then not follow that epoch's leader.
+func (t *Tracker) HasAddressIn(epoch gtid.Epoch) bool { return t.address.epoch >= epoch }
 
 // DoubtAddress reports that the leader has met another process with this node's ID.
 func (t *Tracker) DoubtAddress() { t.address.isConfirmed = false }

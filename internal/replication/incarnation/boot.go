@@ -146,6 +146,9 @@ func (t *Tracker) getSealedEnd(state shard.DurableState) gtid.GTID {
 func (t *Tracker) resumeIncarnation(a *Actions, lastBoot shard.BootRecord, stateLoss string) {
 	t.boot.phase, a.State.SnapshotFrom, a.State.EndBeforeRefill = bootSaving, 0, nil
 	a.State.BootCounter = max(a.State.BootCounter, lastBoot.BootCounter) + 1
+	if a.State.MovedFrom != "" {
+		stateLoss, a.State.MovedFrom = cmp.Or(stateLoss, "the disk has moved from machine_id="+a.State.MovedFrom), ""
+	}
 	if stateLoss != "" {
 		t.replaceLostIncarnation(a, stateLoss)
 	}

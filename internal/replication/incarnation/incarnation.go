@@ -86,7 +86,7 @@ type Tracker struct {
 
 // New returns a Tracker that has yet to boot (D1).
 func New(options Options) *Tracker {
-	return &Tracker{options: options, log: options.Log, address: address{owners: map[string]string{}}}
+	return &Tracker{options: options, log: options.Log, address: address{owners: map[string]string{}, hasMoved: map[string]bool{}}}
 }
 
 // Reset starts afresh from state, whose origin is new to this process. The predecessors must be inherited again (S7).

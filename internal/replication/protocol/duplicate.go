@@ -13,9 +13,14 @@ const unconfirmedAddressDetail = "no message has reached this process at its nod
 // awaitsAddress reports whether this voter must stay out, since it may be a clone.
 func (r *Replica) awaitsAddress() bool { return !r.incarnation.HasAddress() && r.isVoter() }
 
+// awaitsAddressInEpoch reports whether this voter has learned of its leader without a control message, as from the store.
+func (r *Replica) awaitsAddressInEpoch() bool {
+	return !r.incarnation.HasAddressIn(r.state.PromisedEpoch) && r.leadership == nil && r.getPromisedLeader() != "" && r.isVoter()
+}
+
 // advanceAddressProbe asks the other voters for a message. Every node answers one that has no origin (S7).
 func (r *Replica) advanceAddressProbe() {
-	if !r.awaitsAddress() || !r.incarnation.TryProbeAddress(r.clock.now) {
+	if !r.awaitsAddress() && !r.awaitsAddressInEpoch() || !r.incarnation.TryProbeAddress(r.clock.now) {
 		return
 	}
 	for _, id := range r.listVoters() {

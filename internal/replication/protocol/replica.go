@@ -220,6 +220,7 @@ func (r *Replica) HandleMessage(from string, message Message) {
 	if r.reconcileOrigin(from, message) {
 		r.dispatch(from, message)
 	}
+	r.incarnation.RecordAddressEpoch(r.state.PromisedEpoch)
 	r.advance()
 }
 

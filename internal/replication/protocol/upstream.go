@@ -32,7 +32,7 @@ func (r *Replica) buildUpstreamView() tree.UpstreamView {
 func (r *Replica) getPlannedSource() tree.Source {
 	planned := tree.Source{Parent: cmp.Or(r.store.self.Parent, r.leader.id)}
 	switch {
-	case r.awaitsAddress():
+	case r.awaitsAddress(), r.awaitsAddressInEpoch():
 		return tree.Source{}
 	case r.logTasks.fork.isRunning():
 		planned = tree.Source{Parent: r.logTasks.fork.leader, TestedSequence: r.logTasks.fork.getMiddle()}

@@ -81,10 +81,10 @@ func (n *node) markAsCopy(root *inode) {
 	(&fileSystem{root: root}).find(path).entries["identity"] = source.find(path + "/identity")
 }
 
-// moveDisk starts the node's disk on another machine, which takes over the address.
+// moveDisk starts the node's disk on another machine, which takes over the address. The operator confirms that the old one is stopped.
 func (n *node) moveDisk(duration time.Duration) {
 	n.losePower(duration)
-	n.machineID = fmt.Sprint("machine-", n.now)
+	n.machineID, n.confirmsMoves = fmt.Sprint("machine-", n.now), true
 }
 
 // drawLogFile returns one of the newest files of the log that have synced

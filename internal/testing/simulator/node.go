@@ -20,6 +20,10 @@ type node struct {
 	machineID  string
 	disk       *fileSystem
 
+	// confirmsMoves makes each start confirm that the machines which the disk has left are stopped (D12).
+	confirmsMoves bool
+	// clockIndex selects the monotonic clock. Unlike index, it never changes.
+	clockIndex int
 	// isClone is true for a result of startClone, whose index is that of its neighbor.
 	isClone bool
 
@@ -78,7 +82,7 @@ type node struct {
 }
 
 func newNode(s *simulation, index int, peer shard.Peer) *node {
-	n := &node{simulation: s, index: index, id: peer.ID, region: peer.Region, machineID: "machine", syncedFrames: map[gtid.Position]bool{}}
+	n := &node{simulation: s, index: index, clockIndex: index, id: peer.ID, region: peer.Region, machineID: "machine", syncedFrames: map[gtid.Position]bool{}}
 	n.disk = &fileSystem{root: newDirectory(), random: s.random, waitForSync: n.waitForSync}
 	return n
 }

@@ -143,9 +143,13 @@ func (c config) getLogOptions() wal.Options {
 }
 
 func (p *process) openData(restart *lifecycle.RestartError) (err error) {
-	p.directory, err = datadir.Open(datadir.Options{
-		FS: p.disk, Path: p.getLayout().Path, ClusterID: clusterID, NodeID: p.id, MachineID: p.machineID,
-	})
+	options := datadir.Options{FS: p.disk, Path: p.getLayout().Path, ClusterID: clusterID, NodeID: p.id, MachineID: p.machineID}
+	if p.directory, err = datadir.Open(options); err == nil && p.confirmsMoves && p.directory.State().MovedFrom != "" {
+		options.StoppedMachineIDs = p.directory.State().MovedFrom
+		if err = p.directory.Close(); err == nil {
+			p.directory, err = datadir.Open(options)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 // convertToClock gives each node's monotonic clock another origin, and a rate within 0.04% of the true one.
 func (n *node) convertToClock(at time.Duration) time.Duration {
-	return time.Duration(n.index)*time.Hour + at + at/2500*time.Duration(n.index%3-1)
+	return time.Duration(n.clockIndex)*time.Hour + at + at/2500*time.Duration(n.clockIndex%3-1)
 }
 
 // recordCommitTimes notes when the sequences that have just joined the history were committed.
