@@ -22,6 +22,7 @@ type devFlags struct {
 	rule          string
 	memoryBudget  config.Size
 	logRetention  config.Size
+	replaceAfter  time.Duration
 	startTimeout  time.Duration
 	isPrepareOnly bool
 }
@@ -47,6 +48,8 @@ cluster restarts from its data and from DIRECTORY/cluster.yaml, which you may ed
 	flags := command.Flags()
 	flags.IntVar(&f.options.ShardCount, "shards", 0, "`number` of shards (default 1)")
 	flags.StringVar(&f.options.Topology, "topology", "", "small (8 nodes a shard, the default), full (29), or a `file`")
+	flags.IntVar(&f.options.SpareHostCount, "spare-hosts", 0, "`number` of spare hosts in each zone")
+	flags.DurationVar(&f.replaceAfter, "replace-after", 0, "how long a node is unreachable before a spare host replaces it (default 30m)")
 	flags.IntVar(&f.options.BasePort, "base-port", 0, "first of the consecutive `port`s to use (default: a free range)")
 	flags.StringVar(&f.rule, "rule", "", "durability `rule`: majority (default), cross_zone, cross_region or all")
 	flags.TextVar(&f.memoryBudget, "memory-budget", config.Size(0), "memory `size` per node (default: a share of 8GiB, at most 256MiB)")
@@ -73,7 +76,7 @@ func runDev(command *cobra.Command, f *devFlags) error {
 	if command.Flags().Changed("shards") && f.options.ShardCount < 1 {
 		return fmt.Errorf("--shards=%d: expected at least 1", f.options.ShardCount)
 	}
-	if f.rule != "" || f.memoryBudget != 0 || f.logRetention != 0 {
+	if f.rule != "" || f.memoryBudget != 0 || f.logRetention != 0 || f.replaceAfter != 0 {
 		f.options.Configure = f.configure
 	}
 	if f.isPrepareOnly {
@@ -102,6 +105,7 @@ func (f *devFlags) configure(cluster *config.Cluster) {
 	if f.rule != "" {
 		cluster.Rule = durability.Rule(f.rule)
 	}
+	cluster.Settings.ReplaceAfter = f.replaceAfter
 	if f.memoryBudget != 0 {
 		cluster.Settings.MemoryBudget = f.memoryBudget
 	}

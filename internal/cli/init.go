@@ -28,12 +28,13 @@ var (
 )
 
 // layoutFlagNames are the flags that apply only while the cluster file does not exist.
-var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "base-port", "data-dir", "by-host"}
+var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "spare", "base-port", "data-dir", "by-host"}
 
 type initFlags struct {
 	directory, originalDirectory         string
 	layout                               provision.Layout
 	voters, relays, readers, controllers []string
+	spares                               []string
 	renewAll                             bool
 }
 
@@ -69,6 +70,7 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 	flags.StringSliceVar(&f.relays, "relay", nil, "`machines` for relays")
 	flags.StringSliceVar(&f.readers, "reader", nil, "`machines` for readers")
 	flags.StringSliceVar(&f.controllers, "controller", nil, "`machines` for controllers")
+	flags.StringSliceVar(&f.spares, "spare", nil, "spare `machines`, which hold no replica until a controller gives them some")
 	flags.IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
 	flags.StringVar(&f.layout.DataDirectory, "data-dir", "", "`directory` for data on each machine (default: data, beside the cluster file)")
 	flags.BoolVar(&f.layout.IsByHost, "by-host", false, "write one entry for each machine, not one for each node")
@@ -122,7 +124,7 @@ Start each of the %d controllers and %d nodes on its machine, then create the sh
   cascade node --config %[3]s --id %[5]s
   cascade bootstrap --dir %s
 To restore a backup instead, start nothing, and see: cascade restore --help
-`, len(cluster.Controllers), len(cluster.Nodes), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
+`, len(cluster.Controllers), len(cluster.ListNodeProcesses()), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
 	return nil
 }
 
@@ -150,7 +152,7 @@ func (f *initFlags) createClusterFile(output io.Writer, path string) error {
 		}
 		return machines
 	}
-	f.layout.Controllers = parseMachines(f.controllers)
+	f.layout.Controllers, f.layout.Spares = parseMachines(f.controllers), parseMachines(f.spares)
 	f.layout.Machines = map[shard.Role][]provision.Machine{
 		shard.RoleVoter: parseMachines(f.voters), shard.RoleRelay: parseMachines(f.relays), shard.RoleReader: parseMachines(f.readers),
 	}

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/controller"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -31,7 +35,7 @@ func newReplaceNodeCommand() *cobra.Command {
 	return runAsOperation(&cobra.Command{
 		Use:   "replace-node OLD_NODE NEW_NODE",
 		Short: "Add a node, and remove another once it has caught up",
-		Long:  "Add NEW_NODE, as the cluster file in --dir describes it, wait for it to catch up, and then remove OLD_NODE.",
+		Long:  "Add NEW_NODE, as the cluster file in --dir describes it, wait for it to catch up, and then remove OLD_NODE.\nA spare node takes the shard and the role of OLD_NODE.",
 		Args:  cobra.ExactArgs(2),
 	}, &adminapi.Request{Kind: adminapi.KindReplaceNode}, setAddedNode)
 }
@@ -44,7 +48,39 @@ func setAddedNode(request *adminapi.Request, arguments []string, flags *adminFla
 	}
 	node, err := cluster.FindNode(arguments[len(arguments)-1])
 	request.Node, request.Nodes = new(controller.ConvertNode(node)), arguments[:len(arguments)-1]
+	if err == nil && node.Shard == config.NoShard {
+		err = copyShardAndRole(request, flags)
+	}
 	return err
+}
+
+// copyShardAndRole gives the spare node of request the shard and the role of the node that it replaces.
+func copyShardAndRole(request *adminapi.Request, flags *adminFlags) error {
+	if len(request.Nodes) == 0 {
+		return fmt.Errorf("node=%s is a spare node, and has no shard; use `cascade replace-node`, or list it under nodes in the cluster file", request.Node.ID)
+	}
+	urls, httpClient, err := flags.resolveControllers()
+	if err != nil {
+		return err
+	}
+	status, err := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}).GetStatus(context.Background())
+	if err != nil {
+		return err
+	}
+	for _, spare := range status.Spares {
+		if spare.ID == request.Node.ID && spare.State == adminapi.SpareUnusable {
+			return fmt.Errorf("spare node=%s is unusable: %s", spare.ID, spare.Detail)
+		}
+	}
+	for _, shardStatus := range status.Shards {
+		if old, found := shardStatus.FindNode(request.Nodes[0]); found {
+			if request.Node.Shard, request.Node.Role, request.Node.Promotable = shardStatus.ID, old.Role, old.Promotable; old.Role == shard.RolePrimary {
+				request.Node.Role = shard.RoleVoter
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("the cluster has no node=%q", request.Nodes[0])
 }
 
 func newSetRoleCommand() *cobra.Command {

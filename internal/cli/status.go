@@ -70,6 +70,7 @@ func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) erro
 	fmt.Fprintf(table, "cluster %s, leading controller %s\n", status.ClusterID, cmp.Or(status.Leader, "unknown"))
 	printVersions(table, status)
 	printStore(table, status)
+	printSpares(table, status)
 	printWarnings(table, status.Warnings)
 	if showsTrees {
 		for _, shard := range status.Shards {

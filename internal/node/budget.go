@@ -52,7 +52,7 @@ func readMachineMemorySize(procPath string) int64 {
 // or their container to the kernel and its page cache. A node cannot see which of them will join its container later.
 func (h *Host) getMemoryBudget(limits memoryLimits) int64 {
 	nodeCount := int64(1)
-	for _, other := range h.Cluster.Nodes {
+	for _, other := range h.Cluster.ListNodeProcesses() {
 		if other.Host == h.spec.Host && other.ID != h.NodeID {
 			nodeCount++
 		}

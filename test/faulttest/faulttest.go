@@ -39,6 +39,8 @@ type Options struct {
 	// Rate, MemoSize and Seed are those of history.Options.
 	Rate, MemoSize int
 	Seed           uint64
+	// SpareIDs are the spare nodes that get requests too, from before they are members.
+	SpareIDs []string
 	// CoreCount is the number of cores that the cluster has to itself.
 	CoreCount int
 	// IsSerial runs the test alone, before the parallel ones. A test that checks P5 needs
@@ -74,6 +76,9 @@ func Start(t *testing.T, options Options) *Run {
 	recorderOptions := checker.Options{ShardCount: r.Config.ShardCount, Rate: options.Rate, MemoSize: options.MemoSize, Seed: options.Seed}
 	for _, node := range r.ListNodes() {
 		recorderOptions.Nodes = append(recorderOptions.Nodes, checker.Node{ID: node.ID, Address: node.Client.Address})
+	}
+	for _, id := range options.SpareIDs {
+		recorderOptions.Nodes = append(recorderOptions.Nodes, checker.Node{ID: id, Address: r.GetNode(id).Client.Address})
 	}
 	var err error
 	r.Recorder, err = checker.StartRecorder(r.NewContext(RecoveryTimeout), recorderOptions)

@@ -42,6 +42,8 @@ type Status struct {
 	Store       StoreStatus        `json:"store"`
 	// FormatHeld is true while an operator keeps the shards at their format versions.
 	FormatHeld bool `json:"format_held,omitempty"`
+	// Spares lists the spare nodes of the cluster file.
+	Spares []SpareStatus `json:"spares,omitempty"`
 	// Warnings holds problems that concern no single shard.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -75,6 +77,8 @@ type ShardStatus struct {
 	FormatDetail  string              `json:"format_detail,omitempty"`
 	// Backup is nil if no node knows of a backup.
 	Backup *BackupStatus `json:"backup,omitempty"`
+	// Replacements is empty in a cluster without spare nodes.
+	Replacements []ReplacementStatus `json:"replacements,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }

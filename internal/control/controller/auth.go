@@ -70,6 +70,11 @@ func (c *controller) findServers(address string) []string {
 			return []string{other.ID}
 		}
 	}
+	for _, spare := range c.Cluster.SpareNodes {
+		if address == spare.Admin.Address {
+			return []string{spare.ID}
+		}
+	}
 	ids := []string{c.observer.findNodeID(address), c.unlistedObserver.findNodeID(address)}
 	return slices.DeleteFunc(ids, func(id string) bool { return id == "" })
 }

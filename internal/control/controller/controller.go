@@ -54,6 +54,7 @@ type controller struct {
 	audit      *auditLog
 	metrics    *metrics
 	sessions   *sessionStore
+	spares     *spareMemory
 
 	// unlistedObserver polls, for recoveries, the nodes of the cluster file that the store lacks.
 	unlistedObserver *observer
@@ -108,6 +109,7 @@ func Run(ctx context.Context, options Options) error {
 		c.operations.watch,
 		c.monitor,
 		c.pollControlPlane,
+		c.watchSpares,
 		func(ctx context.Context) { c.election.run(ctx, c.runOperations) },
 	} {
 		group.Go(func() error { run(ctx); return nil })
@@ -126,6 +128,7 @@ func newController(options Options, self config.Controller, store *metadata.Stor
 		operations: newOperationStore(store),
 		audit:      &auditLog{store: store},
 		sessions:   newSessionStore(),
+		spares:     newSpareMemory(options.Cluster),
 	}
 	c.unlistedObserver = newObserver(nodes, options.Cluster.ID, options.Cluster.Settings.MinAckSetSize)
 	c.metrics = newMetrics(c)

@@ -19,23 +19,42 @@ type fleet = map[int]topology.Shard
 // fleetReader reads shards from the store. For a shard that the store lacks it
 // gives the members in the cluster file, which bootstrap and recovery start from.
 type fleetReader struct {
-	store      *metadata.Store
-	configured fleet
+	store *metadata.Store
+	// listed holds the nodes that the cluster file gives to each shard, and configured those with the spare nodes that report a shard.
+	listed     fleet
+	configured atomic.Pointer[fleet]
 	// latest is the result of the last successful readAll.
 	latest atomic.Pointer[fleet]
 }
 
 func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader {
-	reader := &fleetReader{store: store, configured: make(fleet)}
+	reader := &fleetReader{store: store, listed: make(fleet)}
 	for shard := range cluster.ShardCount {
 		layout := topology.NewLayout(nil, cluster.Rule)
 		layout.PrimaryRegion = cluster.ChoosePrimaryRegion(shard)
-		reader.configured[shard] = topology.Shard{Layout: layout}
+		reader.listed[shard] = topology.Shard{Layout: layout}
 	}
 	for _, node := range cluster.Nodes {
-		reader.configured[node.Shard].Layout.Nodes[node.ID] = ConvertNode(node)
+		reader.listed[node.Shard].Layout.Nodes[node.ID] = ConvertNode(node)
 	}
+	reader.configured.Store(&reader.listed)
 	return reader
+}
+
+func (r *fleetReader) getConfigured() fleet { return *r.configured.Load() }
+
+// setAssignedSpares counts each spare node that has reported a shard as one of the cluster file, so that a recovery finds its log.
+func (r *fleetReader) setAssignedSpares(spares []planner.Spare) {
+	configured := maps.Clone(r.listed)
+	for _, spare := range spares {
+		if node, isAssigned := spare.GetAssignedNode(); isAssigned {
+			if stored, found := configured[node.Shard]; found {
+				stored.Layout = stored.Layout.Clone()
+				stored.Layout.Nodes[node.ID], configured[node.Shard] = node, stored
+			}
+		}
+	}
+	r.configured.Store(&configured)
 }
 
 // ConvertNode returns the store's description of a node of the cluster file.
@@ -52,7 +71,7 @@ func (r *fleetReader) readAll(ctx context.Context) (fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	shards := maps.Clone(r.configured)
+	shards := maps.Clone(r.getConfigured())
 	maps.Copy(shards, stored)
 	r.latest.Store(&shards)
 	return shards, nil
@@ -61,7 +80,7 @@ func (r *fleetReader) readAll(ctx context.Context) (fleet, error) {
 func (r *fleetReader) readOne(ctx context.Context, id int) (topology.Shard, error) {
 	shard, err := r.store.ReadShard(ctx, id)
 	if err == nil && !shard.Exists() {
-		shard = r.configured[id]
+		shard = r.getConfigured()[id]
 	}
 	return shard, err
 }
@@ -69,7 +88,7 @@ func (r *fleetReader) readOne(ctx context.Context, id int) (topology.Shard, erro
 // selectUnlistedNodes returns view with only the nodes of the cluster file that it lacks, or lacks the address of.
 func (r *fleetReader) selectUnlistedNodes(view planner.Shard) topology.Shard {
 	var unlisted []topology.NodeSpec
-	for id, configured := range r.configured[view.ID].Layout.Nodes {
+	for id, configured := range r.getConfigured()[view.ID].Layout.Nodes {
 		node := cmp.Or(view.Layout.Nodes[id], configured)
 		node.ClientAddress, node.PeerAddress, node.AdminAddress = configured.ClientAddress, configured.PeerAddress, configured.AdminAddress
 		if node != view.Layout.Nodes[id] && !view.Health[id].Reachable {
@@ -84,7 +103,7 @@ func (r *fleetReader) getLatest() fleet {
 	if shards := r.latest.Load(); shards != nil {
 		return *shards
 	}
-	return r.configured
+	return r.getConfigured()
 }
 
 // selectShards returns the part of shards with the given IDs.

@@ -48,6 +48,18 @@ var shardMetrics = []shardMetric{
 	{"ack_set_size", "Members of the ack set. It is current only while the shard is writable.", func(shard adminapi.ShardStatus) float64 {
 		return float64(len(shard.AckSet))
 	}},
+	{"running_replacements", "Spare nodes that are taking over from unreachable nodes.", func(shard adminapi.ShardStatus) (count float64) {
+		for _, replacement := range shard.Replacements {
+			count += convertToGauge(replacement.Spare != "")
+		}
+		return count
+	}},
+	{"blocked_replacements", "Unreachable nodes whose automatic replacement cannot start.", func(shard adminapi.ShardStatus) (count float64) {
+		for _, replacement := range shard.Replacements {
+			count += convertToGauge(replacement.State == adminapi.ReplacementBlocked)
+		}
+		return count
+	}},
 	{"unreachable_nodes", "Nodes that are not drained and do not answer.", func(shard adminapi.ShardStatus) (count float64) {
 		for _, node := range shard.Nodes {
 			count += convertToGauge(!node.Drained && node.State == adminapi.StateUnreachable)
@@ -64,7 +76,8 @@ type metrics struct {
 	storeNodeTolerance, storeZoneTolerance *prometheus.GaugeVec
 	pollDuration                           prometheus.Histogram
 	treeRepairs                            prometheus.Counter
-	operations                             *prometheus.CounterVec
+	operations, replacements               *prometheus.CounterVec
+	spareNodes                             *prometheus.GaugeVec
 }
 
 func newMetrics(c *controller) *metrics {
@@ -91,6 +104,10 @@ func newMetrics(c *controller) *metrics {
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "operations_total", Help: "Operations that this controller finished or refused.",
 		}, []string{"kind", "outcome"}),
+		replacements: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "replacement_events_total", Help: "Automatic replacements that this controller started, finished or canceled.",
+		}, []string{"kind"}),
+		spareNodes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "spare_nodes", Help: "Spare nodes of the cluster file."}, []string{"zone", "state"}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "is_leader", Help: "1 if this controller repairs trees and runs operations."},
 		func() float64 { return convertToGauge(c.election.isLeader()) })
@@ -121,6 +138,15 @@ func (m *metrics) recordPoll(status adminapi.Status, duration time.Duration) {
 	if tolerance := status.Store.Tolerance; tolerance != nil {
 		m.storeNodeTolerance.WithLabelValues().Set(float64(tolerance.NodeCount))
 		m.storeZoneTolerance.WithLabelValues().Set(convertToGauge(tolerance.Zone))
+	}
+	spareCounts := make(map[[2]string]float64)
+	for _, spare := range status.Spares {
+		for _, state := range adminapi.SpareStates {
+			spareCounts[[2]string{spare.Zone, string(state)}] += convertToGauge(spare.State == state)
+		}
+	}
+	for labels, count := range spareCounts {
+		m.spareNodes.WithLabelValues(labels[:]...).Set(count)
 	}
 	for index, metric := range shardMetrics {
 		for _, shard := range status.Shards {

@@ -61,6 +61,6 @@ func (c *controller) buildStatus(shards []planner.Shard, hasStore bool) adminapi
 	plane := c.getControlPlane()
 	return health.Observation{
 		Cluster: c.Cluster, ControllerID: c.self.ID, LeaderID: c.election.getLeader(), Controllers: plane.controllers,
-		HasStore: hasStore, IsFormatHeld: plane.isFormatHeld(), Shards: shards, Time: time.Now(),
+		HasStore: hasStore, IsFormatHeld: plane.isFormatHeld(), Shards: shards, Time: time.Now(), Spares: c.buildSpareView(c.completeShards(shards)),
 	}.BuildStatus()
 }

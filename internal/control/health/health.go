@@ -27,6 +27,8 @@ type Observation struct {
 	IsFormatHeld bool
 	Shards       []planner.Shard
 	Time         time.Time
+	// Spares has every shard, even if Shards does not.
+	Spares planner.SpareView
 }
 
 // BuildStatus returns the status of the observed shards and of the store.
@@ -38,10 +40,13 @@ func (o Observation) BuildStatus() adminapi.Status {
 	var highestVersion shard.FormatVersion
 	for _, view := range o.Shards {
 		shardStatus := o.describeShard(view.ApplyReports())
+		shardStatus.Replacements = o.Spares.DescribeReplacements(view)
 		status.Shards, highestVersion = append(status.Shards, shardStatus), max(highestVersion, shardStatus.FormatVersion)
 	}
 	status.Store, status.Warnings = o.describeStore()
-	status.Warnings = slices.Concat(status.Warnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
+	spares, spareWarnings := o.describeSpares()
+	status.Spares = spares
+	status.Warnings = slices.Concat(status.Warnings, spareWarnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
 		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards), listClockWarnings(status.Shards, o.ControllerID))
 	return status
 }

@@ -87,15 +87,20 @@ func (s *Store) SwapLayout(ctx context.Context, shard int, layout topology.Layou
 }
 
 func (s *Store) swapLayout(ctx context.Context, shard int, layout topology.Layout, conditions ...clientv3.Cmp) error {
-	writes, err := s.buildSignatures(shard, layout, nil)
+	swap, value, err := s.buildLayoutSwap(shard, layout)
 	if err != nil {
 		return err
 	}
-	value := encode(layout)
-	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, append(writes, s.buildNodesRoute(shard, layout))...)
 	swap.conditions = append(swap.conditions, conditions...)
 	_, err = s.commitSwap(ctx, swap, value)
 	return err
+}
+
+// buildLayoutSwap returns the transaction that stores layout, with its encoding as value, and applies writes.
+func (s *Store) buildLayoutSwap(shard int, layout topology.Layout, writes ...clientv3.Op) (swap transaction, value string, err error) {
+	signatures, err := s.buildSignatures(shard, layout, nil)
+	value, writes = encode(layout), append(append(writes, signatures...), s.buildNodesRoute(shard, layout))
+	return buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, writes...), value, err
 }
 
 // buildSignatures returns the writes of the statements of layout and, unless that is nil, of the history of record.

@@ -74,7 +74,7 @@ func (s Shard) isUnrecordedMember(id string, status nodeapi.NodeStatus) bool {
 	isBehind := slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
 		return s.hasUsableLog(node.ID) && s.Health[node.ID].Status.History.Last().Compare(last) > 0
 	})
-	return !isMember && !wasRemoved && status.LayoutStoreID == s.Record.StoreID && last.Sequence > 0 && !isBehind
+	return !isMember && !wasRemoved && !s.Layout.Withdrawn[id] && status.LayoutStoreID == s.Record.StoreID && last.Sequence > 0 && !isBehind
 }
 
 // CheckUnrecordedMembers refuses a recovery beside a node for which isUnrecordedMember holds. Only the operator knows

@@ -150,8 +150,7 @@ func buildRemoval(isSelected selector) Stage {
 			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
 		}
 		delete(shard.Layout.Nodes, node.ID)
-		shard.Layout.MinIssueTimes[node.ID] = topology.AllRevoked
-		delete(shard.Layout.AdmittedKeys, node.ID)
+		shard.Layout.RevokeCertificates(node.ID)
 		return nil
 	})}
 }

@@ -283,7 +283,9 @@ func (c *Cluster) WaitForPrimary(ctx context.Context, shard int) (config.Node, e
 	if err != nil {
 		return config.Node{}, err
 	}
-	return c.Config.FindNode(status.Primary)
+	primary, err := c.Config.FindNode(status.Primary)
+	primary.Shard = shard // The cluster file names none for a spare node.
+	return primary, err
 }
 
 // retry calls attempt until it succeeds or ctx ends. It waits longer after a slow

@@ -49,8 +49,8 @@ func StartMachine(options MachineOptions) (*Machine, error) {
 	for _, controller := range s.cluster.Controllers {
 		s.children = append(s.children, s.newChild(controller.Process, KindController))
 	}
-	for _, node := range s.cluster.Nodes {
-		s.children = append(s.children, s.newChild(node.Process, KindNode))
+	for _, process := range s.cluster.ListNodeProcesses() {
+		s.children = append(s.children, s.newChild(process, KindNode))
 	}
 	if s.children = s.selectChildren(emulation.Selectors{options.Host}); len(s.children) == 0 {
 		return nil, fmt.Errorf("host=%q: expected a host in the cluster file of %s", options.Host, s.directory)

@@ -45,7 +45,7 @@ func formatAddress(port int) string {
 }
 
 func countPorts(cluster *config.Cluster) int {
-	return 3*len(cluster.Nodes) + 4*len(cluster.Controllers)
+	return 3*(len(cluster.Nodes)+len(cluster.SpareNodes)) + 4*len(cluster.Controllers)
 }
 
 // assignPorts gives out consecutive ports, starting with the nodes' client ports.
@@ -77,6 +77,10 @@ func assignPorts(cluster *config.Cluster, basePort int) error {
 	}
 	for index := range cluster.Nodes {
 		cluster.Nodes[index].Peer, cluster.Nodes[index].Admin = allocate(), allocate()
+	}
+	for index := range cluster.SpareNodes {
+		spare := &cluster.SpareNodes[index]
+		spare.Client, spare.Peer, spare.Admin = allocate(), allocate(), allocate()
 	}
 	return nil
 }

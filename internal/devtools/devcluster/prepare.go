@@ -21,13 +21,15 @@ const maxShardCount = 256
 type Options struct {
 	Directory string
 
-	// The next six fields shape a new cluster. An existing one keeps its cluster
-	// file, and Start fails if ShardCount, Topology or BasePort contradicts it.
+	// The next seven fields shape a new cluster. An existing one keeps its cluster
+	// file, and Start fails if ShardCount, Topology, SpareHostCount or BasePort contradicts it.
 
 	// ShardCount defaults to 1.
 	ShardCount int
 	// Topology is TopologySmall (the default), TopologyFull or a file's path.
 	Topology string
+	// SpareHostCount is the number of spare hosts in each zone.
+	SpareHostCount int
 	// BasePort is the first node's client port. Zero picks a free range.
 	BasePort int
 	// IsSecure turns on TLS and creates config's default accounts.
@@ -109,7 +111,11 @@ func createClusterFile(path string, options Options) error {
 	if cluster.ShardCount < 1 || cluster.ShardCount > maxShardCount {
 		return fmt.Errorf("shard_count=%d: expected 1 to %d", cluster.ShardCount, maxShardCount)
 	}
+	if options.SpareHostCount < 0 || options.SpareHostCount > maxSpareHostCount {
+		return fmt.Errorf("spare_hosts=%d: expected 0 to %d", options.SpareHostCount, maxSpareHostCount)
+	}
 	topology.addProcesses(cluster)
+	topology.addSpareHosts(cluster, options.SpareHostCount)
 	scaleSettings(&cluster.Settings, len(cluster.Nodes))
 	if options.Configure != nil {
 		options.Configure(cluster)
@@ -151,6 +157,9 @@ func checkOptionsMatch(cluster *config.Cluster, options Options) error {
 	}
 	if address := cluster.Nodes[0].Client.Address; options.BasePort != 0 && address != formatAddress(options.BasePort) {
 		return fmt.Errorf("first address=%s, not base_port=%d", address, options.BasePort)
+	}
+	if count := countSpareHosts(cluster); options.SpareHostCount != 0 && options.SpareHostCount != count {
+		return fmt.Errorf("spare_hosts=%d, not %d", count, options.SpareHostCount)
 	}
 	if options.IsSecure && cluster.Security.TLSDirectory == "" {
 		return errors.New("no TLS")

@@ -126,13 +126,13 @@ func (s *supervisor) start() error {
 			}
 		}
 	}
-	for _, node := range s.cluster.Nodes {
-		s.children = append(s.children, s.newChild(node.Process, KindNode))
+	for _, process := range s.cluster.ListNodeProcesses() {
+		s.children = append(s.children, s.newChild(process, KindNode))
 	}
 	s.isCrowded = len(s.cluster.Nodes) > max(maxNodesPerCore*runtime.GOMAXPROCS(0), minCrowdedNodeCount)
 	s.isStaggered = s.isCrowded && !s.options.SkipWait && !slices.ContainsFunc(s.cluster.Nodes, isRestored)
 	for _, child := range s.children {
-		if s.isStaggered && child.kind == KindNode {
+		if s.isStaggered && slices.ContainsFunc(s.cluster.Nodes, func(node config.Node) bool { return node.ID == child.process.ID }) {
 			continue
 		}
 		if err := child.start(); err != nil {

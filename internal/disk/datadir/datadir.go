@@ -4,6 +4,7 @@
 //	lock            held by the running node
 //	identity        cluster, shard, node, machine and this file's fingerprint
 //	state.*         copies of the protocol's durable state
+//	assignment      the shard of a spare node
 //	log/ storage/   the replication log and the storage engine
 //	discard/        truncated frames (F6)
 //	staging/        a snapshot being received, with its own log/ and storage/

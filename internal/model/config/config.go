@@ -36,6 +36,9 @@ type Cluster struct {
 	// Hosts is empty after Load.
 	Hosts []Host `yaml:"hosts,omitempty"`
 	Nodes []Node `yaml:"nodes,omitempty"`
+	// SpareHosts is empty after Load.
+	SpareHosts []SpareHost `yaml:"spare_hosts,omitempty"`
+	SpareNodes []SpareNode `yaml:"spare_nodes,omitempty"`
 }
 
 // Settings are the tunable limits and timeouts of every node.
@@ -69,6 +72,8 @@ type Settings struct {
 	PaymentRetention Retention `yaml:"payment_retention,omitempty"`
 	// PaymentIDs is the form of new payment keys. Empty means PaymentIDsAny.
 	PaymentIDs PaymentIDs `yaml:"payment_ids,omitempty"`
+	// ReplaceAfter is how long a node is unreachable before a spare node replaces it. 0 means DefaultReplaceAfter.
+	ReplaceAfter time.Duration `yaml:"replace_after,omitempty"`
 	// StoreElectionTimeout is the silence after which the embedded etcd members
 	// elect a leader. It bounds the write gap when that leader dies with a
 	// primary, and needs to be five round trips between controllers or more.
@@ -172,11 +177,16 @@ func IsLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// FindNode returns the node with the given id.
+// FindNode returns the node with the given id. A spare node has NoShard.
 func (c *Cluster) FindNode(id string) (Node, error) {
 	for _, node := range c.Nodes {
 		if node.ID == id {
 			return node, nil
+		}
+	}
+	for _, spare := range c.SpareNodes {
+		if spare.ID == id {
+			return spare.ConvertToNode(), nil
 		}
 	}
 	return Node{}, fmt.Errorf("cluster_id=%s has no node with id=%q", c.ID, id)
@@ -208,8 +218,17 @@ func (c *Cluster) ListProcesses() []Process {
 	for _, controller := range c.Controllers {
 		processes = append(processes, controller.Process)
 	}
+	return append(processes, c.ListNodeProcesses()...)
+}
+
+// ListNodeProcesses returns the nodes, then the spare nodes.
+func (c *Cluster) ListNodeProcesses() []Process {
+	processes := make([]Process, 0, len(c.Nodes)+len(c.SpareNodes))
 	for _, node := range c.Nodes {
 		processes = append(processes, node.Process)
+	}
+	for _, spare := range c.SpareNodes {
+		processes = append(processes, spare.Process)
 	}
 	return processes
 }
@@ -265,5 +284,8 @@ func (c *Cluster) resolvePaths(baseDirectory string) {
 	}
 	for index := range c.Nodes {
 		resolveProcess(&c.Nodes[index].Process)
+	}
+	for index := range c.SpareNodes {
+		resolveProcess(&c.SpareNodes[index].Process)
 	}
 }

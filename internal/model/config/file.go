@@ -33,7 +33,7 @@ func parse(path string, contents []byte) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.expandHosts(path, lines); err != nil {
+	if err := errors.Join(cluster.expandHosts(path, lines), cluster.expandSpareHosts(path, lines)); err != nil {
 		return nil, err
 	}
 	for _, listener := range cluster.listListeners() {

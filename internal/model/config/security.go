@@ -121,12 +121,17 @@ func (c *Cluster) listListeners() []listener {
 				listener{key + ".store_peer", &controller.Process, &controller.StorePeer, ""})
 		}
 	}
-	for index := range c.Nodes {
-		node, key := &c.Nodes[index], c.getNodeKey(index)
+	addNode := func(key string, process *Process, client, peer, admin *Endpoint) {
 		listeners = append(listeners,
-			listener{key + ".client", &node.Process, &node.Client, missingUsers},
-			listener{key + ".peer", &node.Process, &node.Peer, ""},
-			listener{key + ".admin", &node.Process, &node.Admin, ""})
+			listener{key + ".client", process, client, missingUsers}, listener{key + ".peer", process, peer, ""}, listener{key + ".admin", process, admin, ""})
+	}
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		addNode(c.getNodeKey(index), &node.Process, &node.Client, &node.Peer, &node.Admin)
+	}
+	for index := range c.SpareNodes {
+		spare := &c.SpareNodes[index]
+		addNode(c.getSpareKey(index), &spare.Process, &spare.Client, &spare.Peer, &spare.Admin)
 	}
 	return listeners
 }

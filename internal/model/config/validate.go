@@ -67,6 +67,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	for index, node := range c.Nodes {
 		v.checkNode(c.getNodeKey(index), node, c.ShardCount)
 	}
+	v.checkSpares(c)
 	for _, listener := range c.listListeners() {
 		v.checkEndpoint(listener.key, *listener.endpoint)
 	}

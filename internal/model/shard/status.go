@@ -39,6 +39,8 @@ type Status struct {
 	PrimaryEpoch gtid.Epoch    `json:"primary_epoch"`
 	History      gtid.Set      `json:"gtid_set"`
 	Commit       gtid.Sequence `json:"commit"`
+	// HeardChildren lists the nodes that have just sent something on a stream from this one.
+	HeardChildren []string `json:"heard_children,omitempty"`
 	// Membership is the one in force in a voter's log (A3). It is zero before the shard has an Origin.
 	Membership durability.Membership `json:"membership,omitzero"`
 	// Inherited lists the earlier incarnations that the node answers for (D10).

@@ -70,6 +70,10 @@ type Layout struct {
 	MinIssueTimes map[string]int64 `json:"min_issue_times,omitempty"`
 	// AdmittedKeys maps an ID that was added again to the keys that its node has held since. They replace the comparison of times.
 	AdmittedKeys map[string][]string `json:"admitted_keys,omitempty"`
+	// Replacements maps each spare node whose automatic replacement of another is unfinished to its state.
+	Replacements map[string]Replacement `json:"replacements,omitempty"`
+	// Withdrawn holds the spare nodes of canceled replacements, until they have erased their data.
+	Withdrawn map[string]bool `json:"withdrawn,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }
@@ -90,6 +94,7 @@ func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
 func (l Layout) Clone() Layout {
 	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
 	l.Unfenced, l.MinIssueTimes, l.AdmittedKeys = cloneMap(l.Unfenced), cloneMap(l.MinIssueTimes), cloneMap(l.AdmittedKeys)
+	l.Replacements, l.Withdrawn = cloneMap(l.Replacements), cloneMap(l.Withdrawn)
 	return l
 }
 
@@ -102,10 +107,11 @@ func cloneMap[V any](source map[string]V) map[string]V {
 // Equal reports whether both layouts have the same contents, at any revision.
 func (l Layout) Equal(other Layout) bool {
 	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
-		maps.Equal(l.MinIssueTimes, other.MinIssueTimes) && maps.EqualFunc(l.AdmittedKeys, other.AdmittedKeys, slices.Equal)
+		maps.Equal(l.MinIssueTimes, other.MinIssueTimes) && maps.EqualFunc(l.AdmittedKeys, other.AdmittedKeys, slices.Equal) &&
+		maps.Equal(l.Replacements, other.Replacements) && maps.Equal(l.Withdrawn, other.Withdrawn)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced and the certificates,
+// HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced, the certificates and the replacements,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
@@ -116,9 +122,16 @@ func (l Layout) HasSameIntent(other Layout) bool {
 // AddNode adds node to a result of Clone.
 func (l Layout) AddNode(node NodeSpec) {
 	l.Nodes[node.ID] = node
+	delete(l.Withdrawn, node.ID)
 	if _, isUnfenced := l.Unfenced[node.ID]; !isUnfenced && l.RecoveryEpoch != 0 {
 		l.Unfenced[node.ID] = NodeSpec{ID: node.ID}
 	}
+}
+
+// RevokeCertificates revokes those of the removed node id in a result of Clone.
+func (l Layout) RevokeCertificates(id string) {
+	l.MinIssueTimes[id] = AllRevoked
+	delete(l.AdmittedKeys, id)
 }
 
 // MarkUnfenced records node in Unfenced of a result of Clone, unless an earlier recovery has.

@@ -48,6 +48,7 @@ func (r *Replica) GetStatus() shard.Status {
 		Durable:            r.stateWriter.saved,
 		Inherited:          r.ListInherited(),
 		Children:           r.downstreams.ListChildren(),
+		HeardChildren:      r.downstreams.ListHeardChildren(),
 		Primary:            r.leader.id,
 		PrimaryEpoch:       r.leader.epoch,
 		History:            r.log.History(),

@@ -37,7 +37,9 @@ type Layout struct {
 	ShardCount  int
 	Machines    map[shard.Role][]Machine
 	Controllers []Machine
-	BasePort    int
+	// Spares each get a spare node for every shard, and config.DefaultSpareReplicaCount at least.
+	Spares   []Machine
+	BasePort int
 	// DataDirectory gets one subdirectory per process. Empty means "data" beside the cluster file.
 	DataDirectory string
 	// IsByHost gives the file one entry for each machine, not for each node.
@@ -61,7 +63,8 @@ func (l Layout) BuildCluster() *config.Cluster {
 		}
 		cluster.Controllers = append(cluster.Controllers, config.Controller{Process: process, Admin: allocate(), StoreClient: allocate(), StorePeer: allocate()})
 	}
-	hosts := l.buildHosts()
+	hosts, spareHosts := l.buildHosts()
+	cluster.SpareHosts = spareHosts
 	if l.IsByHost {
 		cluster.Hosts = hosts
 		return cluster
@@ -75,7 +78,7 @@ func (l Layout) BuildCluster() *config.Cluster {
 }
 
 // buildHosts gives the machines that share an address consecutive ranges of ports.
-func (l Layout) buildHosts() (hosts []config.Host) {
+func (l Layout) buildHosts() (hosts []config.Host, spareHosts []config.SpareHost) {
 	usedPortCounts := make(map[string]int)
 	for _, role := range []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader} {
 		for index, machine := range l.Machines[role] {
@@ -86,7 +89,15 @@ func (l Layout) buildHosts() (hosts []config.Host) {
 			usedPortCounts[machine.Address] += l.ShardCount
 		}
 	}
-	return hosts
+	for _, machine := range l.Spares {
+		replicaCount := max(l.ShardCount, config.DefaultSpareReplicaCount)
+		spareHosts = append(spareHosts, config.SpareHost{
+			Name: machine.Name, Zone: machine.Zone, Region: machine.Region, ReplicaCount: replicaCount,
+			Address: machine.Address, BasePort: l.BasePort + usedPortCounts[machine.Address], DataDirectory: l.DataDirectory,
+		})
+		usedPortCounts[machine.Address] += replicaCount
+	}
+	return hosts, spareHosts
 }
 
 // GenerateClusterID returns prefix with a random suffix.

@@ -39,6 +39,7 @@
  * @property {{age_ms: number}} [backup]
  * @property {boolean} [paused]
  * @property {string[]} [warnings]
+ * @property {{node: string, spare?: string, state: string, detail: string}[]} [replacements]
  * @property {NodeStatus[]} nodes
  *
  * @typedef {object} Status
@@ -46,6 +47,7 @@
  * @property {ShardStatus[] | null} shards
  * @property {string} controller
  * @property {{id: string, error?: string}[]} controllers
+ * @property {{id: string, host: string, zone: string, state: string}[]} [spares]
  * @property {{reachable: boolean, tolerance?: Tolerance}} store
  * @property {string[]} [warnings]
  *

@@ -7,6 +7,7 @@ import { listUnhealthy, renderAttention } from "./attention.js";
 import { findElement, html, patchChildren } from "./dom.js";
 import { EventLog } from "./eventlog.js";
 import { renderFleet, renderHosts, renderZones } from "./fleet.js";
+import { renderSpares } from "./spares.js";
 import { formatTime, groupByZone, renderWarnings } from "./format.js";
 import { readParameters, replaceParameter } from "./fragment.js";
 import { followOperation, openOperation } from "./operation.js";
@@ -62,7 +63,8 @@ function renderPage() {
     sections.push(renderAttention(shards, operations, areOperationsCurrent && status.store.reachable),
       html("div", { class: "columns" }, renderFleet(status, shard.id), renderZones(shards), renderTimeline(primaryChanges, status.store.reachable)),
       renderShard(shard, readParameters().get("node") ?? ""),
-      html("div", { class: "columns" }, renderHosts(shards), renderEvents(shard.id, getEventLog(shard.id), status.store.reachable)));
+      html("div", { class: "columns" }, renderHosts(shards), renderEvents(shard.id, getEventLog(shard.id), status.store.reachable)),
+      renderSpares(status));
   }
   const error = refreshError || (snapshot && Date.now() - snapshot.time >= maxSnapshotAgeMs ? "the controller has not answered yet" : "");
   const staleness = snapshot ? ` The data below is from ${formatTime(snapshot.time)}.` : "";

@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/config"
+)
+
+// spareClaimsKey is rewritten with each layout that takes a free spare node, so that two leaders cannot give one node to two shards.
+const spareClaimsKey = "spare_claims"
+
+// spareMemory is what a controller remembers between rounds. It is safe for concurrent use.
+type spareMemory struct {
+	mutex  sync.Mutex
+	spares []planner.Spare
+	// absentSince is kept by followers too, so that a change of leader delays no replacement.
+	absentSince map[string]time.Time
+}
+
+func newSpareMemory(cluster *config.Cluster) *spareMemory {
+	memory := &spareMemory{}
+	for _, spare := range cluster.SpareNodes {
+		memory.spares = append(memory.spares, planner.Spare{Node: ConvertNode(spare.ConvertToNode())})
+	}
+	return memory
+}
+
+// getView returns the remembered part of a planner.SpareView.
+func (m *spareMemory) getView() planner.SpareView {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return planner.SpareView{Spares: slices.Clone(m.spares), AbsentSince: m.absentSince}
+}
+
+// pollSpares polls every spare node, and returns the results of this call.
+func (c *controller) pollSpares(ctx context.Context) []planner.Spare {
+	ctx, cancel := context.WithTimeout(ctx, firstSilenceTimeout)
+	defer cancel()
+	spares := c.spares.getView().Spares
+	var polls sync.WaitGroup
+	for index := range spares {
+		polls.Go(func() {
+			spare := &spares[index]
+			status, err := c.nodes.GetSpareStatus(ctx, spare.Node.AdminAddress)
+			if spare.Reachable = err == nil && status.ID == spare.Node.ID; spare.Reachable {
+				spare.Status = status
+			}
+		})
+	}
+	polls.Wait()
+	c.spares.mutex.Lock()
+	defer c.spares.mutex.Unlock()
+	c.spares.spares = spares
+	c.fleet.setAssignedSpares(spares)
+	return slices.Clone(spares)
+}
+
+// buildSpareView returns the planner's view of the spare nodes, and of shards.
+func (c *controller) buildSpareView(shards []planner.Shard) planner.SpareView {
+	view := c.spares.getView()
+	view.Shards, view.ReplaceAfter, view.Now, view.HasOperation = shards, c.Cluster.Settings.GetReplaceAfter(), time.Now(), make(map[int]bool)
+	running, _ := c.operations.listRunning()
+	for _, operation := range running {
+		for _, step := range operation.Steps {
+			isUnfinished := step.State != adminapi.StateSucceeded && step.State != adminapi.StateFailed
+			view.HasOperation[step.Shard] = view.HasOperation[step.Shard] || isUnfinished && planner.SuspendsReplacements(operation.Request)
+		}
+	}
+	return view
+}
+
+// completeShards adds to shards the last known layouts of the others, which may have spare nodes as members too.
+func (c *controller) completeShards(shards []planner.Shard) []planner.Shard {
+	others := maps.Clone(c.fleet.getLatest())
+	for _, shard := range shards {
+		delete(others, shard.ID)
+	}
+	complete := slices.Clone(shards)
+	for id, stored := range others {
+		complete = append(complete, planner.Shard{ID: id, Shard: stored})
+	}
+	return complete
+}
+
+// watchSpares tracks the absent nodes until ctx ends, and replaces them while this controller leads.
+// It runs beside the monitor, which silent spare nodes must not delay.
+func (c *controller) watchSpares(ctx context.Context) {
+	for isRunning := len(c.Cluster.SpareNodes) > 0; isRunning; isRunning = wakeup.Sleep(ctx, monitorInterval) {
+		spares := c.pollSpares(ctx)
+		view := c.buildSpareView(c.observer.observe(ctx, c.fleet.getLatest(), monitoredHealthAge))
+		view.AbsentSince = view.TrackAbsences()
+		c.spares.mutex.Lock()
+		c.spares.absentSince = view.AbsentSince
+		c.spares.mutex.Unlock()
+
+		affected := make(map[int]bool)
+		for _, change := range view.PlanReplacements() {
+			affected[change.Shard.ID] = true
+		}
+		for _, request := range view.PlanSpareRequests() {
+			affected[request.Assignment.Shard] = true
+		}
+		if len(affected) == 0 || !c.election.isLeader() {
+			continue
+		}
+		if err := c.replaceNodes(ctx, spares, slices.Collect(maps.Keys(affected))); err != nil && ctx.Err() == nil {
+			c.Logger.Warn("using spare nodes failed; the next round retries", "error", err)
+		}
+	}
+}
+
+// replaceNodes plans again, from the store's present layouts and a new poll of the shards shardIDs, and carries out the plan for those.
+func (c *controller) replaceNodes(ctx context.Context, spares []planner.Spare, shardIDs []int) error {
+	claims, err := c.store.ReadDocument(ctx, spareClaimsKey)
+	if err != nil {
+		return err
+	}
+	stored, err := c.fleet.readAll(ctx)
+	if err != nil {
+		return err
+	}
+	c.observer.observe(ctx, selectShards(stored, shardIDs...), 0)
+	view := c.buildSpareView(c.observer.observe(ctx, stored, monitoredHealthAge))
+	view.Spares = spares
+	var errs []error
+	for _, change := range view.PlanReplacements() {
+		if slices.Contains(shardIDs, change.Shard.ID) {
+			errs = append(errs, c.storeReplacementChange(ctx, change, &claims))
+		}
+	}
+	var requests sync.WaitGroup
+	for _, request := range view.PlanSpareRequests() {
+		if slices.Contains(shardIDs, request.Assignment.Shard) {
+			requests.Go(func() { c.sendSpareRequest(ctx, request) })
+		}
+	}
+	requests.Wait()
+	return errors.Join(errs...)
+}
+
+func (c *controller) storeReplacementChange(ctx context.Context, change planner.ReplacementChange, claims *metadata.Document) (err error) {
+	if change.ClaimsSpare {
+		var next metadata.Document
+		if next, err = c.store.SwapLayoutAndGuard(ctx, change.Shard.ID, change.Layout, *claims); err == nil {
+			*claims = next
+		}
+	} else {
+		err = c.store.SwapLayout(ctx, change.Shard.ID, change.Layout)
+	}
+	if errors.Is(err, metadata.ErrConflict) {
+		return nil // The next round decides again.
+	}
+	if err == nil && change.Event != "" {
+		c.metrics.replacements.WithLabelValues(change.Event).Inc()
+		c.report(change.Shard, change.Event, change.Detail, change.Reason)
+	}
+	return err
+}
+
+func (c *controller) sendSpareRequest(ctx context.Context, request planner.SpareRequest) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	send := c.nodes.ReleaseSpare
+	if !request.IsRelease {
+		send, request.Assignment.ID = c.nodes.AssignSpare, rand.Text()
+	}
+	if err := send(ctx, request.Node.AdminAddress, request.Assignment); err != nil {
+		c.Logger.Warn("a spare node did not accept a request; the next round retries", "node", request.Node.ID, "is_release", request.IsRelease, "error", err)
+	}
+}

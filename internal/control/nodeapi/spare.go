@@ -1,0 +1,50 @@
+package nodeapi
+
+import (
+	"context"
+	"net/http"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/model/shard"
+)
+
+// The paths that only a spare node serves, with or without a shard.
+const (
+	SparePath        = "/v1/spare"
+	SpareAssignPath  = SparePath + "/assign"
+	SpareReleasePath = SparePath + "/release"
+)
+
+// Assignment gives a spare node a shard.
+type Assignment struct {
+	Shard int `json:"shard"`
+	// ID is random, so that a delayed release cannot end a later assignment to the same shard.
+	ID string `json:"id"`
+}
+
+// SpareStatus describes a spare node.
+type SpareStatus struct {
+	ID string `json:"id"`
+	// Assignment is nil while the node waits for a shard.
+	Assignment *Assignment `json:"assignment,omitempty"`
+	// Role and Promotable are those of the last layout that the node has read, if any.
+	Role       shard.Role `json:"role,omitempty"`
+	Promotable bool       `json:"promotable,omitempty"`
+}
+
+// GetSpareStatus returns the status of a spare node.
+func (c *Client) GetSpareStatus(ctx context.Context, address string) (SpareStatus, error) {
+	return jsonhttp.Call[SpareStatus](ctx, c.httpClient, http.MethodGet, c.formatURL(address)+SparePath, nil)
+}
+
+// AssignSpare makes a waiting spare node run as a node of a shard, from now on and after each restart.
+func (c *Client) AssignSpare(ctx context.Context, address string, assignment Assignment) error {
+	_, err := jsonhttp.Call[struct{}](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+SpareAssignPath, assignment)
+	return err
+}
+
+// ReleaseSpare makes a spare node erase its data and wait again, if assignment is its present one.
+func (c *Client) ReleaseSpare(ctx context.Context, address string, assignment Assignment) error {
+	_, err := jsonhttp.Call[struct{}](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+SpareReleasePath, assignment)
+	return err
+}

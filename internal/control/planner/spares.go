@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
+)
+
+// This file decides which spare nodes are free, which nodes are absent, and what each spare process is told.
+
+// Spare is a spare node of the cluster file.
+type Spare struct {
+	// Node has neither a shard nor a role.
+	Node topology.NodeSpec
+	// Reachable is true if the node answered the latest poll. Status is its last answer, if any.
+	Reachable bool
+	Status    nodeapi.SpareStatus
+}
+
+// GetAssignedNode returns the node in the shard and role that it last reported. One that has read no layout counts as a reader.
+func (s Spare) GetAssignedNode() (node topology.NodeSpec, isAssigned bool) {
+	if node = s.Node; s.Status.Assignment != nil {
+		node.Shard, node.Role = s.Status.Assignment.Shard, cmp.Or(s.Status.Role, shard.RoleReader)
+		node.Promotable = s.Status.Promotable && node.Role == shard.RoleVoter
+	}
+	return node, s.Status.Assignment != nil
+}
+
+// SpareView is what the planner knows about the whole fleet when it uses spare nodes.
+type SpareView struct {
+	// Shards must have been read after Spares were polled.
+	Shards []Shard
+	Spares []Spare
+	// HasOperation is true for each shard that an unfinished operation has yet to change.
+	HasOperation map[int]bool
+	// AbsentSince is the latest result of TrackAbsences.
+	AbsentSince  map[string]time.Time
+	ReplaceAfter time.Duration
+	Now          time.Time
+}
+
+type zoneKey struct{ region, zone string }
+
+func getZoneKey(node topology.NodeSpec) zoneKey { return zoneKey{node.Region, node.Zone} }
+
+// TrackAbsences returns since when each member has been out of contact with the controller and with every other member,
+// while something else in its zone answers. A zone's outage or a drain restarts that time, since machines return one by one.
+func (v SpareView) TrackAbsences() map[string]time.Time {
+	isZoneReachable := make(map[zoneKey]bool)
+	for _, spare := range v.Spares {
+		isZoneReachable[getZoneKey(spare.Node)] = isZoneReachable[getZoneKey(spare.Node)] || spare.Reachable
+	}
+	for _, shard := range v.Shards {
+		for id, node := range shard.Layout.Nodes {
+			isZoneReachable[getZoneKey(node)] = isZoneReachable[getZoneKey(node)] || shard.Health[id].Reachable
+		}
+	}
+	absentSince := make(map[string]time.Time)
+	for _, shard := range v.Shards {
+		for id, node := range shard.Layout.Nodes {
+			if !shard.hasContact(id) && (!node.Drained || shard.isDrainedByReplacement(id)) && isZoneReachable[getZoneKey(node)] {
+				absentSince[id] = cmp.Or(v.AbsentSince[id], v.Now)
+			}
+		}
+	}
+	return absentSince
+}
+
+// hasContact reports whether the controller or a member that answers it is in contact with node id.
+func (s Shard) hasContact(id string) bool {
+	for _, other := range s.Health {
+		if other.Reachable && slices.Contains(other.Status.HeardChildren, id) {
+			return true
+		}
+	}
+	return s.Health[id].Reachable || findOutcome(s, id) != Down
+}
+
+// isOverdue reports whether node id of shard has been absent for ReplaceAfter.
+func (v SpareView) isOverdue(shard Shard, id string) bool {
+	since, isAbsent := v.AbsentSince[id]
+	return isAbsent && !shard.hasContact(id) && v.Now.Sub(since) >= v.ReplaceAfter
+}
+
+// FindShardOf returns the shard that has node id as a member.
+func (v SpareView) FindShardOf(id string) (Shard, bool) {
+	index := slices.IndexFunc(v.Shards, func(shard Shard) bool { return shard.Layout.Nodes[id].ID != "" })
+	if index < 0 {
+		return Shard{}, false
+	}
+	return v.Shards[index], true
+}
+
+// WasRemoved reports whether a shard has removed node id, and so has revoked its certificate.
+func (v SpareView) WasRemoved(id string) bool {
+	return slices.ContainsFunc(v.Shards, func(shard Shard) bool {
+		_, wasRemoved := shard.Layout.MinIssueTimes[id]
+		return wasRemoved
+	})
+}
+
+// ListFreeSpares returns the spare nodes that any shard may take. A host with a drained node offers none.
+func (v SpareView) ListFreeSpares() (free []topology.NodeSpec) {
+	if len(v.Spares) == 0 {
+		return nil
+	}
+	isUsed, isHostDrained := make(map[string]bool), make(map[string]bool)
+	for _, shard := range v.Shards {
+		if shard.CheckRecord() != nil && shard.Exists() {
+			return nil // Its layout may lack members.
+		}
+		for id, node := range shard.Layout.Nodes {
+			isUsed[id], isHostDrained[node.Host] = true, isHostDrained[node.Host] || node.Drained && !shard.isDrainedByReplacement(id)
+		}
+		for id := range shard.Layout.MinIssueTimes {
+			isUsed[id] = true
+		}
+		for id := range shard.Layout.Withdrawn {
+			isUsed[id] = true
+		}
+	}
+	for _, spare := range v.Spares {
+		if spare.Reachable && spare.Status.Assignment == nil && !isUsed[spare.Node.ID] && !isHostDrained[spare.Node.Host] {
+			free = append(free, spare.Node)
+		}
+	}
+	return free
+}
+
+// SpareRequest is a request to a spare process.
+type SpareRequest struct {
+	Node topology.NodeSpec
+	// Assignment lacks an ID unless IsRelease.
+	Assignment nodeapi.Assignment
+	IsRelease  bool
+}
+
+// PlanSpareRequests assigns each waiting spare that is a member to its shard, and releases those that were withdrawn.
+// A release erases data, so it needs the layout's record of the withdrawal, and a working primary that no longer counts the node.
+func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
+	for _, spare := range v.Spares {
+		id, assignment := spare.Node.ID, spare.Status.Assignment
+		if !spare.Reachable {
+			continue
+		}
+		if shard, isMember := v.FindShardOf(id); isMember && assignment == nil && shard.IsStoreCurrent() {
+			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: nodeapi.Assignment{Shard: shard.ID}})
+		} else if !isMember && assignment != nil && slices.ContainsFunc(v.Shards, func(shard Shard) bool {
+			return shard.ID == assignment.Shard && shard.Layout.Withdrawn[id] && shard.isSettled() && !shard.isInQuorum(id)
+		}) {
+			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: *assignment, IsRelease: true})
+		}
+	}
+	return requests
+}
+
+// isSettled reports whether the shard commits, and its layout is the one that its nodes follow.
+func (s Shard) isSettled() bool { return s.IsWritable() && !NeedsRecovery(s) }

@@ -1,0 +1,21 @@
+package simulator
+
+import (
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+)
+
+func TestReplacementSeeds(t *testing.T) {
+	totals := runSeeds(t, RunReplacements)
+	if totals["seeds"] < defaultSeedCount {
+		return
+	}
+	for _, name := range []string{adminapi.EventNodeReplaced, adminapi.EventReplacementCanceled, "released_spare", "fault_lose_zone", "fault_lose_spare"} {
+		if totals[name] == 0 {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+}
+
+func TestReplacementSeedReplaysExactly(t *testing.T) { requireExactReplay(t, RunReplacements) }
