@@ -44,12 +44,21 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(h.serveRecord))
 	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(h.handleBackupReport))
 	mux.Handle("GET /metrics", h.metrics.newHandler())
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /healthz", serveHealth)
 	mux.HandleFunc("GET /readyz", h.serveReadiness)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	if h.spare != nil {
+		h.spare.registerRoutes(mux, h)
+	}
+	h.serveAdminRoutes(ctx, listener, mux)
+}
 
+func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") }
+
+// serveAdminRoutes serves mux to the permitted callers until ctx ends.
+func (h *Host) serveAdminRoutes(ctx context.Context, listener net.Listener, mux *http.ServeMux) {
 	admin := &http.Server{
 		Handler:           http.NewCrossOriginProtection().Handler(h.authorizeAdmin(mux)),
 		ReadHeaderTimeout: adminHeaderTimeout,

@@ -53,7 +53,9 @@ type Options struct {
 // Host holds what outlasts a replica: the store connection, the routes, the budgets and the admin listener.
 type Host struct {
 	Options
-	spec      config.Node
+	spec config.Node
+	// spare is nil unless the cluster file lists the node as a spare one.
+	spare     *spare
 	startedAt time.Time
 	directory *datadir.Directory
 	rebuilder *rebuild.Rebuilder
@@ -103,8 +105,16 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if spec.Shard == config.NoShard {
+		return runSpare(ctx, options, spec)
+	}
+	return runHost(ctx, options, spec, nil)
+}
+
+func runHost(ctx context.Context, options Options, spec config.Node, spare *spare) error {
 	h := &Host{
 		Options:     options,
+		spare:       spare,
 		spec:        spec,
 		startedAt:   time.Now(),
 		routesKnown: make(chan struct{}),
