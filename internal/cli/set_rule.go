@@ -9,7 +9,7 @@ import (
 
 func newSetRuleCommand() *cobra.Command {
 	return runAsOperation(&cobra.Command{
-		Use:   "set-rule SHARD majority|cross_zone|cross_region|all",
+		Use:   "set-rule SHARD majority|cross_zone|cross_region|all|region_majority",
 		Short: "Change a shard's durability rule",
 		Long:  "Change a shard's durability rule while it commits. It is refused if the working voters could not meet the new rule.",
 		Args:  cobra.ExactArgs(2),

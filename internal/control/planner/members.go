@@ -146,6 +146,9 @@ func buildReaddress(members []topology.NodeSpec) []Stage {
 
 func buildRemoval(isSelected selector) Stage {
 	return Stage{edit: editNodes(isSelected, func(shard *Shard, node topology.NodeSpec) error {
+		if node.Drained && shard.isInAckSet(node.ID) && shard.isPlaceholder(node) {
+			return fmt.Errorf("rule=%s needs node=%s in region=%s; use `cascade replace-node`", shard.Layout.Rule, node.ID, node.Region)
+		}
 		if !node.Drained || shard.isInAckSet(node.ID) {
 			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
 		}

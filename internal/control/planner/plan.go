@@ -90,6 +90,9 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.
 		step := adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch, Primary: shard.Record.Primary, Successor: successors[shard.ID]}
 		step.StoreID = shard.Record.StoreID
 		result, err := simulate(shard, buildStages(request, step, load.getCost))
+		if err == nil {
+			err = checkRegionRule(shard, result)
+		}
 		if err != nil {
 			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
 			continue

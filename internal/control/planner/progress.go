@@ -38,7 +38,6 @@ func ListWarnings(shard Shard) []string {
 }
 
 func (s Shard) listVotersFirst() []topology.NodeSpec {
-	isVoter := func(node topology.NodeSpec) bool { return node.Role == shard.RoleVoter }
 	// An unreachable node precedes the children whose trouble it causes.
 	others := slices.DeleteFunc(s.Layout.ListNodes(), isVoter)
 	reachable := slices.DeleteFunc(slices.Clone(others), func(node topology.NodeSpec) bool { return !s.Health[node.ID].Reachable })
@@ -103,7 +102,7 @@ func (s Shard) describePendingMove(node topology.NodeSpec) string {
 	case health.Status.Parent != parent:
 		return strings.TrimSuffix(fmt.Sprintf("%s streams from %s, not from %s: %s",
 			node.ID, cmp.Or(health.Status.Parent, "no parent"), cmp.Or(parent, "a primary"), health.Status.ParentError), ": ")
-	case belongsInAckSet(node) && !s.isInAckSet(node.ID):
+	case belongsInAckSet(node) && !s.isInAckSet(node.ID) && !s.isSurplusVoter(node):
 		return node.ID + " has not joined the ack set"
 	case !belongsInAckSet(node) && s.isInAckSet(node.ID):
 		return node.ID + " has not left the ack set"
@@ -119,9 +118,9 @@ func (s Shard) DescribePendingDrain(node topology.NodeSpec) string {
 	switch {
 	case node.ID == s.Record.Primary:
 		return node.ID + " is still the primary"
-	case s.isInAckSet(node.ID):
+	case s.isInAckSet(node.ID) && !s.isPlaceholder(node):
 		return node.ID + " has not left the ack set"
-	case s.isInQuorum(node.ID):
+	case s.isInQuorum(node.ID) && !s.isPlaceholder(node):
 		return node.ID + " still counts in an election's quorum"
 	case node.Role == shard.RoleVoter && s.IsStateUnknown():
 		return "no working primary confirms that the shard can spare " + node.ID

@@ -12,7 +12,7 @@ import (
 // canMeetRule reports whether voters, with one of them as the primary, form an
 // ack set that the layout's rule and A1 allow.
 func (s Shard) canMeetRule(voters []topology.NodeSpec) bool {
-	return slices.ContainsFunc(voters, func(primary topology.NodeSpec) bool {
+	return s.hasEnoughRegions(slices.Concat(voters, s.selectNodes(isVoter))) && slices.ContainsFunc(voters, func(primary topology.NodeSpec) bool {
 		return primary.Promotable && s.getRequirements().IsViable(s.buildConfiguration(primary.ID, voters))
 	})
 }

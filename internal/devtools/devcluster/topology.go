@@ -1,11 +1,13 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"example.com/cascade/internal/devtools/emulation"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -17,12 +19,17 @@ const (
 	// TopologyFull has the same voters, and 2 relays and 10 readers in each of
 	// the regions east and west.
 	TopologyFull = "full"
+	// TopologyRegions has the rule region_majority, and 5 voters (2/2/1) and 3 controllers
+	// in the regions home, east and west, which are 16 ms apart. West also has 1 reader.
+	TopologyRegions = "regions"
 )
 
 // Topology says where the nodes of each shard, and the controllers, are.
 type Topology struct {
-	ZoneRoundTrip time.Duration `yaml:"zone_round_trip"`
-	Regions       []Region      `yaml:"regions"`
+	// Rule, unless empty, replaces the default durability rule.
+	Rule          durability.Rule `yaml:"rule"`
+	ZoneRoundTrip time.Duration   `yaml:"zone_round_trip"`
+	Regions       []Region        `yaml:"regions"`
 }
 
 // Region is a group of zones.
@@ -64,15 +71,25 @@ func LoadTopology(nameOrPath string) (Topology, error) {
 		topology.Regions = []Region{home, newDistantRegion("east", 70*time.Millisecond, 1, 2)}
 	case TopologyFull:
 		topology.Regions = []Region{home, newDistantRegion("east", 70*time.Millisecond, 2, 5), newDistantRegion("west", 140*time.Millisecond, 2, 5)}
+	case TopologyRegions:
+		topology.Rule, topology.Regions = durability.RegionMajority, []Region{
+			newNearbyRegion("home", Zone{VoterCount: 1}), newNearbyRegion("east", Zone{VoterCount: 1}), newNearbyRegion("west", Zone{ReaderCount: 1}),
+		}
 	default:
 		if err := config.DecodeFile(nameOrPath, &topology); err != nil {
-			return Topology{}, fmt.Errorf("topology=%q is not small, full or a valid file: %w", nameOrPath, err)
+			return Topology{}, fmt.Errorf("topology=%q is not small, full, regions or a valid file: %w", nameOrPath, err)
 		}
 		if err := topology.validate(); err != nil {
 			return Topology{}, fmt.Errorf("%s: %w", nameOrPath, err)
 		}
 	}
 	return topology, nil
+}
+
+// newNearbyRegion returns a region with a voter and a controller in its first zone.
+func newNearbyRegion(name string, second Zone) Region {
+	second.Name = name + "-b"
+	return Region{Name: name, RoundTrip: 16 * time.Millisecond, LossPercent: 0.1, Zones: []Zone{{Name: name + "-a", VoterCount: 1, ControllerCount: 1}, second}}
 }
 
 func (t Topology) validate() error {
@@ -111,10 +128,11 @@ func (t Topology) buildGeography() emulation.Geography {
 	return geography
 }
 
-// addProcesses fills in the cluster's controllers and nodes, without addresses.
+// addProcesses fills in the cluster's rule, and its controllers and nodes without addresses.
 // Controllers are c1, c2...; nodes are s0-voter1, s0-relay1, s0-reader1...;
 // hosts are home-a1, home-a2..., each with one node of every shard.
 func (t Topology) addProcesses(cluster *config.Cluster) {
+	cluster.Rule = cmp.Or(t.Rule, cluster.Rule)
 	var shardTemplate []config.Node
 	roleCounts := make(map[shard.Role]int)
 	for _, region := range t.Regions {

@@ -63,6 +63,9 @@ func (c *Cluster) CheckPlacement() error {
 			return err
 		}
 	}
+	if err := c.CheckControllerRegions(c.Rule); err != nil {
+		return err
+	}
 	if len(c.ExternalStore) > 0 || len(c.Controllers) == 1 {
 		return nil
 	}

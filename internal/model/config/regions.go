@@ -1,8 +1,10 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -28,4 +30,19 @@ func (c *Cluster) listPromotableRegions(shardID int) (regions []string) {
 		}
 	}
 	return regions
+}
+
+// CheckControllerRegions returns an error if shards with rule would survive the loss of a region, and the store would not.
+func (c *Cluster) CheckControllerRegions(rule durability.Rule) error {
+	if rule != durability.RegionMajority || len(c.ExternalStore) > 0 {
+		return nil
+	}
+	counts := make(map[string]int)
+	for _, controller := range c.Controllers {
+		if counts[controller.Region]++; 2*counts[controller.Region] >= len(c.Controllers) {
+			return fmt.Errorf("region=%s has half of the %d controllers or more, so its loss would stop the store; rule=%s needs them in three regions",
+				controller.Region, len(c.Controllers), rule)
+		}
+	}
+	return nil
 }

@@ -22,10 +22,12 @@ const (
 	CrossRegion Rule = "cross_region"
 	// All needs the whole ack set, in at least two zones.
 	All Rule = "all"
+	// RegionMajority needs a majority of the ack set, in at least two regions. No region may have half of the ack set.
+	RegionMajority Rule = "region_majority"
 )
 
 // Rules lists every rule, the default first.
-var Rules = []Rule{Majority, CrossZone, CrossRegion, All}
+var Rules = []Rule{Majority, CrossZone, CrossRegion, All, RegionMajority}
 
 // ParseRule returns the rule with the given name.
 func ParseRule(name string) (Rule, error) {
@@ -34,6 +36,9 @@ func ParseRule(name string) (Rule, error) {
 	}
 	return Rule(name), nil
 }
+
+// IsMajority reports whether the rule counts a majority, of which the primary need not be a part.
+func (r Rule) IsMajority() bool { return r == Majority || r == RegionMajority }
 
 // Member is one incarnation of a voter.
 type Member struct {
@@ -50,7 +55,7 @@ type Configuration struct {
 	// AckSet is sorted by ID and holds each ID once.
 	AckSet []Member `json:"ack_set"`
 	Rule   Rule     `json:"rule"`
-	// IsPrimaryOptional lets Majority commit a frame before the primary has synced it.
+	// IsPrimaryOptional lets a majority commit a frame before the primary has synced it.
 	IsPrimaryOptional bool `json:"primary_optional,omitempty"`
 }
 
@@ -88,6 +93,8 @@ func (c Configuration) IsSatisfied(isHolder func(Member) bool) bool {
 	switch c.Rule {
 	case Majority:
 		return crossesZone && holderCount > len(c.AckSet)/2
+	case RegionMajority:
+		return crossesRegion && 2*holderCount > len(c.AckSet)
 	case CrossZone:
 		return crossesZone
 	case CrossRegion:
@@ -101,6 +108,33 @@ func (c Configuration) IsSatisfied(isHolder func(Member) bool) bool {
 // IsSatisfiable reports whether the whole ack set satisfies the rule.
 func (c Configuration) IsSatisfiable() bool {
 	return c.IsSatisfied(func(Member) bool { return true })
+}
+
+// FindCriticalRegion returns a region without which the other members can neither commit nor
+// elect, if the rule forbids such a region (A7). Those are the regions with half of the ack set or more.
+func (c Configuration) FindCriticalRegion() (region string, found bool) {
+	if c.Rule != RegionMajority {
+		return "", false
+	}
+	for _, member := range c.AckSet {
+		if 2*countMembers(c.AckSet, func(other Member) bool { return other.Region == member.Region }) >= len(c.AckSet) {
+			return member.Region, true
+		}
+	}
+	return "", false
+}
+
+// CheckRegions returns an error if the rule forbids a shard whose voters are the ack set.
+// promotableRegions holds the region of each voter that can become the primary.
+func (c Configuration) CheckRegions(promotableRegions []string) error {
+	if region, found := c.FindCriticalRegion(); found {
+		return fmt.Errorf("region=%s has %d of the %d voters, and rule=%s needs fewer than half in each region, such as 1+1+1 or 2+2+1",
+			region, countMembers(c.AckSet, func(member Member) bool { return member.Region == region }), len(c.AckSet), c.Rule)
+	}
+	if c.Rule == RegionMajority && !slices.ContainsFunc(promotableRegions, func(region string) bool { return region != promotableRegions[0] }) {
+		return fmt.Errorf("rule=%s needs voters that can become the primary in at least two regions", c.Rule)
+	}
+	return nil
 }
 
 // IsRevoked reports whether the members that are not fenced can no longer

@@ -11,10 +11,15 @@ type Features struct {
 	KeepsDamagedVote bool
 	// RequiresSignedRecovery is true if only a controller's signature proves a forced failover.
 	RequiresSignedRecovery bool
+	// HasRegionRules is true if every node knows the rule region_majority, and reports its log for max_region_lag.
+	HasRegionRules bool
 }
 
 // GetFeatures returns the features of a shard at version v.
 func (v FormatVersion) GetFeatures() Features {
 	isVersion5 := v >= FormatVersion5
-	return Features{HasAtomic: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5}
+	return Features{
+		HasAtomic: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
+		HasRegionRules: isVersion5,
+	}
 }

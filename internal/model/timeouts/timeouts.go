@@ -80,6 +80,13 @@ func Compute(failureTimeout, clientTimeout time.Duration) Timeouts {
 	return t
 }
 
+// WithRegionRoundTrip returns the timeouts of a shard that must outlast the loss of any region, if roundTrip is the
+// longest from its primary to a member. A lost packet stalls a stream for a round trip, and any member may become the nearest.
+func (t Timeouts) WithRegionRoundTrip(roundTrip time.Duration) Timeouts {
+	t.SilenceTimeout = max(t.SilenceTimeout, min(RoundTripsPerTimeout*roundTrip, t.FailureTimeout))
+	return t
+}
+
 // WithRoundTrip returns the timeouts for links on which a commit takes at least roundTrip.
 func (t Timeouts) WithRoundTrip(roundTrip time.Duration) Timeouts {
 	t.LinkAllowance = min(RoundTripsPerTimeout*roundTrip, t.BlockedTimeout)

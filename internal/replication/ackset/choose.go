@@ -27,6 +27,22 @@ func Choose(view View) (configuration durability.Configuration, found bool) {
 	return configuration, found
 }
 
+// Cache is Choose for a caller whose view rarely changes. The zero value is empty.
+type Cache struct {
+	view          View
+	configuration durability.Configuration
+	found         bool
+}
+
+// Choose returns the result of Choose, which must not be modified.
+func (c *Cache) Choose(view View) (durability.Configuration, bool) {
+	if old := c.view; old.Requirements != view.Requirements || old.Primary != view.Primary || old.IsNewEpoch != view.IsNewEpoch || !slices.Equal(old.Voters, view.Voters) {
+		c.view = view
+		c.configuration, c.found = Choose(view)
+	}
+	return c.configuration, c.found
+}
+
 // candidate is one possible ack set.
 type candidate struct {
 	durability.Configuration
@@ -50,6 +66,8 @@ const (
 // getInclusion takes whether the working undrained voters are too few for a viable ack set.
 func (v View) getInclusion(voter Voter, isDegraded bool) inclusion {
 	switch {
+	case v.Rule == durability.RegionMajority:
+		return v.getRegionInclusion(voter)
 	case voter.State != StateFailed && (!voter.IsDrained || voter.IsMember && v.IsNewEpoch):
 		return included // A member that only lags or is late stays, because a failover may need it.
 	case isDegraded && (!voter.IsDrained || isWorking(voter)):
@@ -92,7 +110,9 @@ type constraint func(candidate) bool
 var constraints = []constraint{isViableOrFirst, restoresOnlyBesideSubstitute}
 
 // isViableOrFirst keeps a running primary from moving to an ack set that cannot commit (A1).
-func isViableOrFirst(c candidate) bool { return c.view.IsNewEpoch || c.view.IsViable(c.Configuration) }
+func isViableOrFirst(c candidate) bool {
+	return c.view.IsNewEpoch || c.view.IsPermitted(c.Configuration)
+}
 
 // restoresOnlyBesideSubstitute permits a removed voter that is not caught up only where it lets a substitute
 // be switched off later, and where nothing waits for it. Every later frame needs a quorum of these electors (A5).
@@ -103,11 +123,12 @@ func restoresOnlyBesideSubstitute(c candidate) bool {
 // computeCost returns the key that orders candidates. The first element that differs decides.
 func (c candidate) computeCost() []int {
 	canSpareDrained := c.canElect(isUndrained) && c.canCommit(isUndrained)
+	regionCost := c.computeRegionCost()
 	return []int{
 		// Without such a quorum, not even a later change could commit.
 		costUnless(c.canElect(isAnswering)),
 		// Commits need not wait.
-		costUnless(c.view.IsViable(c.Configuration)),
+		costUnless(c.view.IsPermitted(c.Configuration)),
 		costUnless(c.canCommit(isWorking)),
 		costUnless(c.view.IsViable(c.view.buildConfiguration(c.voters, isWorking))),
 		// A failed member may return long before a snapshot ends.
@@ -119,6 +140,7 @@ func (c candidate) computeCost() []int {
 		costUnless(canSpareDrained) * c.countVoters(func(v Voter) bool { return v.IsDrained && !v.IsMember }),
 		// No single member or zone decides elections.
 		costUnless(!c.NeedsTieBreaker()),
+		regionCost.criticalRegionCount, regionCost.drainedCount, regionCost.omittedCount,
 		c.deviationCount,
 		// Of equal sets, the present one stays.
 		c.countVoters(func(v Voter) bool { return !v.IsMember }),

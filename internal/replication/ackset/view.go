@@ -22,12 +22,19 @@ func (r Requirements) BuildConfiguration(primary string, members []durability.Me
 	ackSet := slices.Clone(members)
 	slices.SortStableFunc(ackSet, func(a, b durability.Member) int { return cmp.Compare(a.ID, b.ID) })
 	ackSet = slices.CompactFunc(ackSet, func(a, b durability.Member) bool { return a.ID == b.ID })
-	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: r.Rule, IsPrimaryOptional: r.Rule == durability.Majority}
+	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: r.Rule, IsPrimaryOptional: r.Rule.IsMajority()}
 }
 
-// IsViable reports whether a frame may commit under configuration once every member holds it (A1).
+// IsViable reports whether the members of configuration suffice for commits. Under
+// RegionMajority that takes other members beside them, which need not work.
 func (r Requirements) IsViable(configuration durability.Configuration) bool {
-	return len(configuration.AckSet) >= r.MinSize && configuration.IsSatisfiable()
+	return (len(configuration.AckSet) >= r.MinSize || r.Rule == durability.RegionMajority) && configuration.IsSatisfiable()
+}
+
+// IsPermitted reports whether a frame may commit under configuration once every member holds it (A1, A7).
+func (r Requirements) IsPermitted(configuration durability.Configuration) bool {
+	_, hasCriticalRegion := configuration.FindCriticalRegion()
+	return len(configuration.AckSet) >= r.MinSize && !hasCriticalRegion && configuration.IsSatisfiable()
 }
 
 // State says what a voter can contribute now.
@@ -51,6 +58,8 @@ type Voter struct {
 	State  State
 	// IsMember is true if the voter counts in the present ack set.
 	IsMember bool
+	// IsUnreachable is true if a running primary has not heard from it lately, whatever its State.
+	IsUnreachable bool
 	// IsDrained is true if the plan drains the node, or no longer makes it a voter. It may be switched off at any time.
 	IsDrained bool
 }

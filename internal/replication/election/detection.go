@@ -26,9 +26,9 @@ func (e *Elector) GetTimeout(v *View) time.Duration {
 	if v.IsLeading {
 		return e.leader.timeout
 	}
-	// A long link delays and loses packets too often for a short timeout.
+	// A long link delays and loses packets too often for a timeout that was not chosen for it.
 	leader, _ := v.Membership.Current.FindMember(v.Leader)
-	if v.StatedTimeout > 0 && leader.Region == v.Self.Region && v.isMember(v.getID()) {
+	if v.StatedTimeout > 0 && (leader.Region == v.Self.Region || v.hasRegionRule()) && v.isMember(v.getID()) {
 		return v.StatedTimeout
 	}
 	return e.getLongTimeout()
@@ -46,7 +46,9 @@ func (e *Elector) chooseTimeout(v *View, waitPercent int) time.Duration {
 		return e.leader.timeout
 	}
 	timeout := max(e.getContendedTimeout(waitPercent), e.timeouts.WithRoundTrip(roundTrip).LinkAllowance)
-	if limit := e.getLatencyLimit(v); limit > e.timeouts.ElectionTimeout {
+	if v.hasRegionRule() && v.Now >= e.leader.bulkLoadUntil {
+		timeout = max(timeout, e.timeouts.WithRegionRoundTrip(e.leader.regionLinks.getLongest(v)).SilenceTimeout)
+	} else if limit := e.getLatencyLimit(v); limit > e.timeouts.ElectionTimeout {
 		timeout = max(timeout, limit)
 	}
 	if v.Now >= min(e.leader.busyUntil, e.leader.healthyFollowerUntil) {

@@ -53,6 +53,7 @@ func (e *Elector) HandlePing(v *View, from string, ping Ping) (actions Actions) 
 // HandlePong takes the answer to a Ping.
 func (e *Elector) HandlePong(now time.Duration, from string, pong Pong) {
 	e.roundTrips.RecordAnswer(from, pong.SentAt, now, pong.Latency)
+	e.leader.regionLinks.record(from, max(now-pong.SentAt, 0))
 	e.delays.RecordPong(from, pong.SentAt, now, pong.IsInSlowWrite)
 }
 

@@ -21,6 +21,7 @@ type leaderState struct {
 	ping        pacing.Pacer
 	unreachableReports
 	regionReturn regionReturn
+	regionLinks  regionLinks
 
 	requestsFailover bool
 	transfer         *transfer
@@ -70,13 +71,15 @@ func (e *Elector) tickLeader(v *View, elapsed time.Duration, service Service, ac
 		l.quorum.ResetSilence() // Pings were too rare for the new timeout.
 		l.ping = pacing.Pacer{}
 	}
-	isDelayed := wait > limit/2 || l.quorum.GetSilence() >= limit/HeartbeatsPerTimeout
+	isDelayed := wait > limit/2 || l.quorum.GetSilence() >= limit/HeartbeatsPerTimeout ||
+		v.hasRegionRule() && l.quorum.GetSilence() >= l.timeout/HeartbeatsPerTimeout
 	if (isDelayed || e.highestEpoch > v.PromisedEpoch || l.slowness.IsSuspected()) && l.ping.TryAcquire(v.Now, min(l.timeout/2, requestInterval)) {
 		e.pingMembers(v, actions)
 	}
 	if e.awaitsSlowWrites(v, leadership) {
 		l.slowWriteAt = v.Now
 	}
+	l.regionLinks.tick(v, actions)
 	l.regionReturn.tick(v, leadership, elapsed)
 	e.startStepDown(v, e.chooseStepDown(v, leadership, latency), actions)
 }

@@ -89,7 +89,8 @@ func (e *Elector) ConsiderCampaign(v *View) (actions Actions) {
 
 // scheduleCampaign returns when this voter runs, unless one of the better successors has by then.
 func (e *Elector) scheduleCampaign(v *View, winnableAt time.Duration, self Successor, better []Successor) time.Duration {
-	step := e.backoff.Scale(rankDelay, firstRankDelay)
+	// A better voter in another region may start half a round trip later, and its request takes the other half.
+	step := e.backoff.Scale(max(rankDelay, e.getRegionAllowance(v)/delayFactor), firstRankDelay)
 	if v.Membership.Current.Primary == "" {
 		step = firstRankDelay
 	} else if self.IsBehind || self.Penalty == PenaltyUnusable {

@@ -79,7 +79,7 @@ func (e *Elector) AdvanceCampaign(v *View, isCopying bool) (actions Actions) {
 	if e.isCampaignAwaitingDisks(v, isCopying) {
 		c.ResetStall(v.Now)
 	}
-	timeout := e.backoff.Scale(e.timeouts.CampaignTimeout, e.timeouts.BlockedTimeout) + e.delays.GetLinkAllowance()
+	timeout := e.backoff.Scale(e.timeouts.CampaignTimeout, e.timeouts.BlockedTimeout) + max(e.delays.GetLinkAllowance(), e.getRegionAllowance(v))
 	if c.MeasureStall(v.Now, copiedCount) >= timeout || v.NeedsSnapshot {
 		return e.AbandonCampaign(v, fmt.Sprintf("no primary established with votes from %v", durability.ListIDs(c.Votes.ListMembers())))
 	}

@@ -42,7 +42,7 @@ func (r *Replica) chooseFirstConfiguration() durability.Configuration {
 // planChange returns the change to the best configuration that the followers
 // allow (A1), or nil. Its quorums must be caught up, since commits wait for them (A4).
 func (r *Replica) planChange() *durability.Membership {
-	chosen, found := ackset.Choose(r.buildAckSetView(r.classifyFollowers(), func(durability.Member) ackset.State { return ackset.StateFailed }))
+	chosen, found := r.primary.ackSetCache.Choose(r.buildAckSetView(r.classifyFollowers(), func(durability.Member) ackset.State { return ackset.StateFailed }))
 	_, source := r.chooseRule()
 	if !found || chosen.Equal(r.membership.Current) && source.StoreID == r.membership.RuleSource.StoreID {
 		return nil
@@ -66,7 +66,7 @@ func (r *Replica) classifyFollowers() []ackset.Voter {
 		}
 	}
 	for index, state := range l.monitor.ClassifyFollowers(r.clock.now, r.getBlockedDuration(), health) {
-		voters[index] = ackset.Voter{Member: l.followers[index].Member, State: state, IsMember: health[index].IsMember}
+		voters[index] = ackset.Voter{Member: l.followers[index].Member, State: state, IsMember: health[index].IsMember, IsUnreachable: !r.isReachable(l.followers[index])}
 	}
 	return voters
 }

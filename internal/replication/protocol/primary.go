@@ -3,6 +3,7 @@ package protocol
 import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/ackset"
 	"example.com/cascade/internal/replication/incarnation"
 )
 
@@ -14,6 +15,7 @@ type primaryState struct {
 	// next is the change that awaits a sequence from the executor.
 	next          *durability.Membership
 	plan, publish pacer
+	ackSetCache   ackset.Cache
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (F5).
@@ -34,8 +36,9 @@ func (r *Replica) advancePrimary() {
 	l := r.leadership
 	// An epoch may start with too few members, while the others catch up (A1).
 	hasMinSize := len(r.membership.Current.AckSet) >= r.options.MinAckSetSize
+	_, hasCriticalRegion := r.membership.Current.FindCriticalRegion() // Or with too few regions (A7).
 	// Holders of an older epoch's frame do not commit it: a later leader could still discard it.
-	if commit := durability.FindJointWatermark(r.membership, r.getSynced); hasMinSize && commit >= l.epochStart {
+	if commit := durability.FindJointWatermark(r.membership, r.getSynced); !hasCriticalRegion && hasMinSize && commit >= l.epochStart {
 		r.advanceCommit(commit)
 		r.saveLocalWatermark()
 		if !l.isEpochCommitted {

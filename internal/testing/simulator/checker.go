@@ -151,6 +151,8 @@ func isRuleMet(configuration durability.Configuration, holders []durability.Memb
 	switch configuration.Rule {
 	case durability.Majority:
 		return 2*len(holders) > len(configuration.AckSet)
+	case durability.RegionMajority:
+		return 2*len(holders) > len(configuration.AckSet) && countOthers(func(a, b durability.Member) bool { return a.Region == b.Region }) > 0
 	case durability.All:
 		return len(holders) == len(configuration.AckSet)
 	case durability.CrossRegion:

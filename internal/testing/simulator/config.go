@@ -20,11 +20,16 @@ const (
 // These are the product's defaults.
 var electionTimeout, failureTimeout = timeouts.Default.ElectionTimeout, timeouts.Default.FailureTimeout
 
+// baseRules are the rules that voters in at most two regions can satisfy.
+var baseRules = []durability.Rule{durability.Majority, durability.CrossZone, durability.CrossRegion, durability.All}
+
 // config holds what stays fixed during a run.
 type config struct {
 	voterCount, relayCount, readerCount int
 	// hasRemoteVoter puts voter3 in another region, as cross_region needs.
 	hasRemoteVoter bool
+	// hasThreeRegions deals the voters out to voterRegions, of which the first is the primary region.
+	hasThreeRegions bool
 	// hasDistantZones spreads the relays and readers over three zones, so that they can meet a rule.
 	hasDistantZones bool
 	rule            durability.Rule
@@ -48,7 +53,7 @@ func drawConfig(random *rand.Rand) config {
 		voterCount:       drawElement(random, 3, 5),
 		relayCount:       drawElement(random, 0, 1, 1, 2),
 		readerCount:      drawElement(random, 0, 1, 2, 3),
-		rule:             drawElement(random, durability.Majority, drawElement(random, durability.Rules...)),
+		rule:             drawElement(random, durability.Majority, drawElement(random, baseRules...)),
 		minAckSetSize:    drawElement(random, 2, 2, 2, 3),
 		formatVersion:    drawElement(random, shard.FormatVersion2, shard.FormatVersion3, shard.FormatVersion3),
 		recentEpochCount: drawElement(random, 1, 2, 4, gtid.RecentEpochCount),
@@ -67,8 +72,11 @@ func drawConfig(random *rand.Rand) config {
 
 // listRules returns the rules that the voters can satisfy.
 func (c config) listRules() []durability.Rule {
-	if c.hasRemoteVoter {
+	if c.hasThreeRegions {
 		return durability.Rules
+	}
+	if c.hasRemoteVoter {
+		return baseRules
 	}
 	return []durability.Rule{durability.Majority, durability.CrossZone, durability.All}
 }
@@ -102,6 +110,9 @@ func (c config) buildPlan() shard.Plan {
 		}
 		if c.hasRemoteVoter && index == 2 {
 			voter.Region = "remote"
+		}
+		if c.hasThreeRegions {
+			voter.Region, voter.Zone, plan.PrimaryRegion = voterRegions[index%3], string(rune('a'+index/3)), homeRegion
 		}
 		plan.Peers = append(plan.Peers, voter)
 	}

@@ -125,7 +125,7 @@ func (p *process) getNodeStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
 		ID: p.id, Status: shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail},
 		LayoutStoreID: p.savedRecord.StoreID, LayoutRevision: p.savedPlan.LayoutRevision,
-		Unfenced: view.Unfenced, MinIssueTimes: view.MinIssueTimes, RestoredStoreID: p.viewFilter.RestoredStoreID,
+		PrimaryRegion: view.Plan.PrimaryRegion, Unfenced: view.Unfenced, MinIssueTimes: view.MinIssueTimes, RestoredStoreID: p.viewFilter.RestoredStoreID,
 	}
 	status.Clock.Wall, status.Build, status.SignedRecoveryEpoch = p.getWallTime(), shard.CurrentBuild, p.evidence.Proof.GetHistory().OriginEpoch
 	if p.replica != nil {

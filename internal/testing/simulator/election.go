@@ -30,6 +30,7 @@ func (c *checker) checkElectedCommit(p *process, epoch gtid.Epoch) {
 		p.committedConfiguration = payload
 		if membership, _ := durability.ParseMembership(payload); membership.Epoch == epoch {
 			b.configuration = membership.Current
+			c.checkRegionsAreSpared(p, b.configuration)
 		}
 	}
 	if len(b.configuration.AckSet) < c.config.minAckSetSize {

@@ -70,7 +70,9 @@ func TestFailoverUnderEveryRule(t *testing.T) {
 				s.getPrimary().powerOffIndefinitely()
 				s.expectWrites()
 				s.expectRecovery()
-			}, func(c *config) { c.rule, c.hasRemoteVoter = rule, true })
+			}, func(c *config) {
+				c.rule, c.hasRemoteVoter, c.hasThreeRegions = rule, true, rule == durability.RegionMajority
+			})
 		})
 	}
 }

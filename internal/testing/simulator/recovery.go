@@ -197,6 +197,7 @@ func (s *store) awaitFailover(history gtid.Set) {
 // pollShard returns the controller's view of the shard.
 func (s *store) pollShard() planner.Shard {
 	layout := topology.NewLayout(nil, s.plan.Rule)
+	layout.PrimaryRegion = s.plan.PrimaryRegion
 	layout.PreferredPrimary, layout.Paused, layout.RecoveryEpoch = s.plan.PreferredPrimary, s.plan.FailoverPaused, s.recoveryEpoch
 	health := map[string]planner.Health{}
 	for index, peer := range s.plan.Peers {
