@@ -20,6 +20,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 	"example.com/cascade/internal/replication/rebuild"
+	"example.com/cascade/internal/serving/delivery"
 )
 
 const (
@@ -43,6 +44,7 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, h.serveExcluded)
 	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(h.serveRecord))
 	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(h.handleBackupReport))
+	mux.HandleFunc("GET "+delivery.Path, h.serveDeliveries)
 	mux.Handle("GET /metrics", h.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", serveHealth)
 	mux.HandleFunc("GET /readyz", h.serveReadiness)

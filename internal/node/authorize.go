@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/serving/delivery"
 )
 
 // callerRole is what a certificate's identity is to this node.
@@ -28,6 +29,8 @@ func listPermittedCallers(path string) []callerRole {
 	switch {
 	case path == "/v1/route": // Any client may learn as much.
 		return []callerRole{callerOther, callerMember}
+	case path == delivery.Path: // Its handler accepts only the voters of the source shard.
+		return []callerRole{callerOther}
 	case path == "/v1/status", path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
 	case path == nodeapi.ViewPath: // A member may read as much in the store.
@@ -99,12 +102,21 @@ func (h *Host) getMembers() map[string]topology.NodeSpec {
 	return nil
 }
 
-// findServers returns the IDs of the members that may answer at address.
+// findServers returns the IDs of the members, or else of the other shards' nodes, that may answer at address.
 func (h *Host) findServers(address string) []string {
 	var ids []string
 	for id, member := range h.getMembers() {
 		if address == member.PeerAddress || address == member.AdminAddress || address == member.ClientAddress {
 			ids = append(ids, id)
+		}
+	}
+	if routes := h.routes.Load(); routes != nil && len(ids) == 0 {
+		for shardID, route := range routes.Shards {
+			for _, node := range route.Nodes {
+				if address == node.AdminAddress && shardID != h.spec.Shard {
+					ids = append(ids, node.ID)
+				}
+			}
 		}
 	}
 	return ids

@@ -16,6 +16,7 @@ import (
 
 	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -25,6 +26,7 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 	"example.com/cascade/internal/replication/rebuild"
 	"example.com/cascade/internal/replication/snapshot"
+	"example.com/cascade/internal/serving/delivery"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/server"
 )
@@ -60,6 +62,7 @@ type ReplicaRuntime struct {
 	transport *peer.Transport
 	executor  *executor.Executor
 	server    *server.Server
+	channels  *delivery.Service
 	donor     *snapshot.Donor
 	repairs   *rebuild.Replica
 	applier   applier
@@ -143,12 +146,16 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	})
 	r.executor = executor.New(executor.Options{
 		Shard: h.spec.Shard, Engine: d.engine, Replicator: r, ShardClock: h.shardClock, CheckSpace: r.checkSpace,
+		GetSlots: h.getSlots, OnEntries: func(epoch gtid.Epoch, entries []channel.Queued) { r.channels.HandleEntries(epoch, entries) },
 		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7,
 		BatchInterval:     settings.FrameInterval, Registerer: r.registry,
 	})
+	r.channels = delivery.New(r.ctx, delivery.Options{
+		ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Executor: r.executor, Clock: h.shardClock, GetRoutes: h.routes.Load, Dial: h.Network.Dial, Logger: h.Logger,
+	})
 	r.server = server.New(server.Options{
 		NodeID: h.NodeID, Shard: h.spec.Shard, Executor: r.executor, Engine: d.engine, Log: d.log, Routes: h.routes.Load,
-		ReportUnreachable: r.reportUnreachable, Suspensions: r.suspensions,
+		ReportUnreachable: r.reportUnreachable, Suspensions: r.suspensions, Channels: r.channels,
 		ClusterID: h.Cluster.ID, VerifyRoutes: h.routes.RequestVerification, GetConnectivity: h.getConnectivity,
 		Users: h.Cluster.Security.Users, AnonymousRole: h.Cluster.Security.AnonymousRole,
 		MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
@@ -177,6 +184,7 @@ func (r *ReplicaRuntime) startServing(clientListener net.Listener) {
 	r.spawn(r.watchClientHealth)
 	r.spawn(r.awaitShardClock)
 	r.spawn(r.executor.Run)
+	r.spawn(r.channels.Run)
 	r.spawn(func(ctx context.Context) error { return r.server.Serve(ctx, clientListener) })
 }
 

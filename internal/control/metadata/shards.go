@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
@@ -192,8 +193,18 @@ func (s *Store) PutUnavailable(ctx context.Context, nodeIDs map[int][]string) er
 	return nil
 }
 
+// routedNode is a member as other shards know it. Its Admission lets them refuse a revoked certificate.
+type routedNode struct {
+	topology.NodeSpec
+	Admission network.Admission `json:"admission,omitzero"`
+}
+
 // buildNodesRoute compresses the members, because draining a zone sends
 // those of every shard to every node.
 func (s *Store) buildNodesRoute(shard int, layout topology.Layout) clientv3.Op {
-	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(layout.ListRoutedNodes())))))
+	nodes := []routedNode{}
+	for _, node := range layout.ListRoutedNodes() {
+		nodes = append(nodes, routedNode{node, layout.GetAdmission(node.ID)})
+	}
+	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(nodes)))))
 }

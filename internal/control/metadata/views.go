@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -86,9 +87,18 @@ func updateRoute(r *topology.ShardRoute, name string, entry *mvccpb.KeyValue) (e
 		err = decode(entry, &route)
 		r.SetPrimary(route.Epoch, route.Primary)
 	case nodesName:
-		r.Nodes = nil // Earlier routes share the old slice.
+		var nodes []routedNode
 		if entry.Value, err = s2.Decode(nil, entry.Value); err == nil {
-			err = decode(entry, &r.Nodes)
+			err = decode(entry, &nodes)
+		}
+		r.Nodes, r.Admissions = nil, nil // Earlier routes share the old ones.
+		for _, node := range nodes {
+			if r.Nodes = append(r.Nodes, node.NodeSpec); len(node.Admission.KeyIDs) > 0 || node.Admission.MinNotBefore != 0 {
+				if r.Admissions == nil {
+					r.Admissions = map[string]network.Admission{}
+				}
+				r.Admissions[node.ID] = node.Admission
+			}
 		}
 	case unavailableName:
 		r.Unavailable = nil

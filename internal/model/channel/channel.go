@@ -71,6 +71,12 @@ type Outbound struct {
 	Journal int64 `json:"journal_time"`
 }
 
+// IsConfirmedIn reports whether history, which is the source's, has had no forced failover or restore
+// since the ends last agreed. One may have removed entries, whose numbers must not be used again.
+func (o *Outbound) IsConfirmedIn(history gtid.Set) bool {
+	return o.AgreedEpoch != 0 && !history.HasRecoveryAfter(o.AgreedEpoch)
+}
+
 // Inbound is the destination's end of a channel.
 type Inbound struct {
 	ID
@@ -103,4 +109,14 @@ type State struct {
 	Outbound []Outbound `json:"outbound"`
 	Inbound  []Inbound  `json:"inbound"`
 	Held
+}
+
+// Status is a primary's view of one of its channels.
+type Status struct {
+	Destination int  `json:"destination"`
+	Stop        Stop `json:"stop,omitempty"`
+	// BacklogCount counts the entries that the destination is not known to have decided.
+	BacklogCount uint64 `json:"backlog_count"`
+	// DelayMs is for how long some have waited without any being decided.
+	DelayMs int64 `json:"delay_ms"`
 }

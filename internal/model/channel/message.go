@@ -18,7 +18,12 @@ type Header struct {
 	Serial      uint64
 	// Settled is a number up to which the source has committed the outcomes.
 	Settled uint64
+	// Time is the sender's hybrid clock, in Unix nanoseconds, when it sent the message.
+	Time int64
 }
+
+// MaxDeliveryCount is the most entries in a Delivery.
+const MaxDeliveryCount = 256
 
 // Delivery offers committed entries to the destination. One without entries only asks for a Receipt.
 type Delivery struct {
@@ -78,4 +83,15 @@ type Batch struct {
 	Previous Position   `json:"previous"`
 	Entries  Entries    `json:"entries"`
 	Rejected Rejections `json:"rejected,omitempty"`
+}
+
+// SkipTo returns b without its entries up to number. Their rejections stay listed.
+func (b Batch) SkipTo(number uint64) Batch {
+	for entry, encoded := range b.Entries.List() {
+		if b.Previous.Number >= number {
+			break
+		}
+		b.Previous, b.Entries = b.Previous.Advance(entry, encoded), b.Entries[len(encoded):]
+	}
+	return b
 }

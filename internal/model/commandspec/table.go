@@ -13,7 +13,9 @@ var specs = []Spec{
 	{Name: "cascade.watch", Arity: -2, Flags: FlagSession, FirstKey: 1, LastKey: -1, KeyStep: 1},
 	{Name: "cascade.require", Arity: 2, Flags: FlagSession},
 
-	{Name: "transfer", Arity: -5, Flags: FlagWrite | FlagPayment, FirstKey: 1, LastKey: 3, KeyStep: 1},
+	// to_key is not declared, because cluster libraries refuse keys of two slots.
+	{Name: "transfer", Arity: -5, Flags: FlagWrite | FlagPayment, FirstKey: 1, LastKey: 2, KeyStep: 1},
+	{Name: "cascade.channels", Arity: 1, Flags: FlagReadOnly | FlagElementRange},
 	newSingleKeySpec("atomic", -4, FlagWrite),
 	newSingleKeySpec("withgtid", -3, FlagWrite),
 	newSingleKeySpec("idempotent", -5, FlagWrite),

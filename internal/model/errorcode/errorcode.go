@@ -15,6 +15,7 @@ type Code string
 const (
 	Aborted       Code = "ABORTED"
 	BadToken      Code = "BADTOKEN"
+	Channel       Code = "CHANNEL"
 	ClusterDown   Code = "CLUSTERDOWN"
 	Condition     Code = "CONDITION"
 	Conflict      Code = "CONFLICT"
@@ -75,7 +76,7 @@ const (
 var outcomes = map[Code]Outcome{
 	BadToken: OutcomeRejected, Purged: OutcomeRejected, NoSession: OutcomeRejected,
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
-	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected,
+	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected, Channel: OutcomeRejected,
 
 	ClusterDown: OutcomeRetryable, Loading: OutcomeRetryable, Moved: OutcomeRetryable,
 	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable, Unavailable: OutcomeRetryable,

@@ -1,6 +1,10 @@
 package resp
 
-import "slices"
+import (
+	"bufio"
+	"bytes"
+	"slices"
+)
 
 // maxReplySize bounds the memory that one reply from a faulty server can take.
 const maxReplySize = 256 << 20
@@ -50,4 +54,14 @@ func parseReplyHeader(line []byte) (bulkLength, childCount int64, ok bool) {
 	default:
 		return -1, 0, false
 	}
+}
+
+// SplitArray returns the encoded elements of reply, an array that a Writer has produced.
+func SplitArray(reply []byte) (elements [][]byte) {
+	_, body, _ := bytes.Cut(reply, []byte("\r\n"))
+	reader := Reader{input: bufio.NewReaderSize(bytes.NewReader(body), len(body))}
+	for element, err := reader.ReadReply(nil); err == nil; element, err = reader.ReadReply(nil) {
+		elements = append(elements, element)
+	}
+	return elements
 }

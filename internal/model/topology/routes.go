@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/shard"
 )
 
 // Routes says which nodes serve each slot. It must not be changed.
@@ -29,6 +31,8 @@ type ShardRoute struct {
 	Nodes []NodeSpec
 	// Unavailable lists the members that the controller finds unable to serve reads.
 	Unavailable []string
+	// Admissions has the members of which some certificates are revoked, by ID.
+	Admissions map[string]network.Admission `json:",omitempty"`
 }
 
 // NewRoutes returns routes with the slots split evenly over shardCount shards
@@ -91,4 +95,10 @@ func (r ShardRoute) FindNode(id string) (NodeSpec, bool) {
 		return NodeSpec{}, false
 	}
 	return r.Nodes[index], true
+}
+
+// AcceptsVoter reports whether certificate, which has the name id, is a valid one of a voter.
+func (r ShardRoute) AcceptsVoter(id string, certificate network.Certificate) bool {
+	node, _ := r.FindNode(id)
+	return node.Role == shard.RoleVoter && r.Admissions[id].Accepts(certificate)
 }

@@ -70,7 +70,10 @@ func (e *encoder) appendPayment(line []byte, payment *command.PaymentChange) []b
 	line = e.appendBytes(append(line, ','), "to", payment.To)
 	line = strconv.AppendInt(append(line, `,"amount":`...), payment.Amount, 10)
 	line = e.appendBytes(append(line, ','), "memo", payment.Memo)
-	return append(append(append(line, `,"status":"`...), payment.Status...), `"}`...)
+	if line = append(append(line, `,"status":"`...), payment.Status...); payment.Reason != "" {
+		line = append(append(line, `","reason":"`...), payment.Reason...)
+	}
+	return append(line, `"}`...)
 }
 
 func (e *encoder) appendWrite(line []byte, write *command.WriteChange) []byte {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +39,7 @@ func parseAtomic(call *Call) (err error) {
 			return addIndex(err, index, "")
 		}
 	}
-	return call.checkCollisions()
+	return cmp.Or(call.checkCrossSlotLegs(), call.checkCollisions())
 }
 
 // addIndex inserts index and subject after the code of the error reply err.
@@ -76,16 +77,17 @@ func runAtomic(e *execution, call *Call) error {
 		return err
 	}
 	if stored.reply != nil {
-		e.writeAtomicReply("ok", stored)
-		return nil
+		return e.writeAtomicReply(call, stored, false)
 	}
 	payments, err := e.checkPayments(call.queued[call.conditionCount:])
 	if err != nil {
 		return err
 	}
+	if payments.isDuplicate && payments.isPending {
+		return e.writeLegsReply(call, storedReply{gtid: payments.paidAt}, true)
+	}
 	if payments.isDuplicate {
-		e.writeAtomicReply("duplicate", storedReply{[]byte("*0\r\n"), payments.paidAt})
-		return nil
+		return e.writeAtomicReply(call, storedReply{[]byte("*0\r\n"), payments.paidAt}, true)
 	}
 	// Before version 5 a retry could reach a primary that calls ATOMIC an unknown command. Voters
 	// learn the version one by one, so the checks above must answer a retry at any version.
@@ -95,21 +97,30 @@ func runAtomic(e *execution, call *Call) error {
 			errorcode.AtomicUnsupportedText, version))
 	} else if payments.refusal != nil {
 		run = newFailingHandler(payments.refusal)
+	} else if call.hasCrossSlotLegs {
+		run = runCrossSlotBody
 	}
-	stored, err = e.runAndStore(call, run)
-	if err == nil {
-		e.writeAtomicReply("ok", stored)
+	if stored, err = e.runAndStore(call, run); err != nil {
+		return err
 	}
-	return err
+	return e.writeAtomicReply(call, stored, false)
 }
 
-func (e *execution) writeAtomicReply(status string, stored storedReply) {
+func (e *execution) writeAtomicReply(call *Call, stored storedReply, isDuplicate bool) error {
+	if e.hasTicket = false; !stored.isError() && call.hasCrossSlotLegs && !e.precomputation.isRecording() {
+		return e.writeLegsReply(call, stored, isDuplicate)
+	}
+	status := "ok"
+	if isDuplicate {
+		status = "duplicate"
+	}
 	if !stored.isError() {
 		e.reply.WriteArray(3)
 		e.reply.WriteBulkString(status)
 		e.writeToken(stored.gtid)
 	}
 	e.reply.Buffer = append(e.reply.Buffer, stored.reply...)
+	return nil
 }
 
 // paymentCheck is what the stored payment records say about a request before it runs.
@@ -117,6 +128,8 @@ type paymentCheck struct {
 	// isDuplicate says that the request has payments, and that all were paid by paidAt.
 	isDuplicate bool
 	paidAt      gtid.GTID
+	// isPending says that some may still be refunded.
+	isPending bool
 	// refusal is set if some payments are paid or may have been, so that the request can never run.
 	refusal error
 }
@@ -128,11 +141,18 @@ func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err err
 			continue
 		}
 		state, err := e.findPayment(command)
+		check.isPending = check.isPending || state.isPending
 		switch refusal, isRefusal := errors.AsType[replyError](err); {
 		case err != nil && !isRefusal:
 			return check, err
 		case refusal == errPaymentExpired:
 			return paymentCheck{refusal: commandFailure{index, refusal}.formatAbort()}, nil
+		case state.isRefunded:
+			err := e.findRefundedLeg(commands)
+			if _, isRefusal := errors.AsType[replyError](err); !isRefusal {
+				return check, err
+			}
+			return paymentCheck{refusal: err}, nil
 		case !state.isPaid:
 			hasUnpaid = true
 		case firstPaidIndex < 0:

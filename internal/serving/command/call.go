@@ -42,6 +42,11 @@ type Call struct {
 	watches        []*watchedKey // WATCH and EXEC
 	// earlierWatches is set for WATCH, and describes the WATCH calls that precede it.
 	earlierWatches watchCalls
+	// hasCrossSlotLegs is set for an ATOMIC with a to_key in another slot.
+	hasCrossSlotLegs bool
+	// channelResult is set for the calls of channels. One that mayWriteAnyKey does not list its keys.
+	channelResult  *ChannelResult
+	mayWriteAnyKey bool
 }
 
 // Name returns the name of the innermost command, in lower case.
@@ -50,7 +55,7 @@ func (c *Call) Name() string { return c.spec.Name }
 // Keys returns the keys that the call may read or write, possibly with repetitions.
 func (c *Call) Keys() [][]byte { return c.keys }
 
-// Slot returns the hash slot that all the call's keys share, or NoSlot.
+// Slot returns the hash slot that all the call's keys but a to_key share, or NoSlot.
 func (c *Call) Slot() int { return c.slot }
 
 // TouchMemory reads each cache line of the call that a TRANSFER's execution reads.
@@ -210,7 +215,7 @@ func (c *Call) parseOperands() error {
 	}
 	c.keys = c.spec.AppendKeys(c.keys, c.operands)
 	for _, key := range c.keys {
-		if err := checkKeySize(key); err != nil {
+		if err := checkKey(key); err != nil {
 			return err
 		}
 		if err := c.addSlot(hashslot.Compute(key)); err != nil {
@@ -223,7 +228,10 @@ func (c *Call) parseOperands() error {
 	return c.checkCollisions()
 }
 
-func checkKeySize(key []byte) error {
+func checkKey(key []byte) error {
+	if IsReservedKey(key) {
+		return newReplyError("ERR keys that start with %q are reserved", reservedPrefix)
+	}
 	if len(key) > MaxKeySize {
 		return newReplyError("ERR key_size=%d exceeds the limit of %d bytes", len(key), MaxKeySize)
 	}
@@ -267,7 +275,8 @@ func (c *Call) resolveFunction() error {
 	if function != transferSpec && function != atomicSpec && !isWrapper(function) {
 		return replyError("ERR Function not found")
 	}
-	if keyCount, ok := resp.ParseInteger(c.operands[1]); !ok || keyCount != int64(function.LastKey) {
+	// A caller may declare to_key too, if it is in the same slot.
+	if keyCount, ok := resp.ParseInteger(c.operands[1]); !ok || keyCount != int64(function.LastKey) && (function != transferSpec || keyCount != toKeyIndex+1) {
 		return newReplyError("ERR function '%s' requires numkeys=%d, got '%s'",
 			function.Name, function.LastKey, truncateForError(c.operands[1]))
 	}

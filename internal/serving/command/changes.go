@@ -1,6 +1,9 @@
 package command
 
 import (
+	"cmp"
+
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -22,11 +25,12 @@ const (
 	ChangeUnknownKey ChangeOperation = "set_member"
 )
 
-// PaymentChange is the outcome of one TRANSFER.
+// PaymentChange is the outcome of one TRANSFER, or one step of a payment between shards.
 type PaymentChange struct {
 	Key, From, To, Memo []byte
 	Amount              int64
-	Status              string
+	// Reason is the decline of a payment whose Status is "refunded".
+	Status, Reason string
 }
 
 // WriteChange is one effect of a transaction on what clients can read.
@@ -46,11 +50,14 @@ type Changes struct {
 	collections map[[collectionIDSize]byte]*collection
 }
 
-// IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences.
+// IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences, and the progress of channels.
 func IsSessionOnly(writes []writeset.Write) bool {
 	for _, write := range writes {
-		isElement := write.Kind == writeset.PutElement || write.Kind == writeset.DeleteElementRange
-		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixFence {
+		isElement := write.Kind == writeset.PutElement || write.Kind == writeset.DeleteElement || write.Kind == writeset.DeleteElementRange
+		if !isElement && IsReservedKey(write.Key) && write.Key[len(reservedPrefix)] == reservedOutbound {
+			continue
+		}
+		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixWaitingGroup {
 			return false
 		}
 	}
@@ -88,6 +95,9 @@ func (c *Changes) Decode(writes []writeset.Write) (err error) {
 }
 
 func (c *Changes) addValue(key, encoded []byte) error {
+	if IsReservedKey(key) {
+		return c.addStep(key, encoded)
+	}
 	value, err := decodeValue(encoded)
 	if value.kind == kindString {
 		c.Writes = append(c.Writes, WriteChange{Operation: ChangeSet, Key: key, Value: value.payload})
@@ -112,8 +122,38 @@ func (c *Changes) addPayment(key []byte, value storedValue) error {
 		return err
 	}
 	terms, err := decodePaymentTerms(record.terms, key)
-	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, record.status.String()})
+	status := record.status.String()
+	if record.status == paymentSent {
+		status = "sent"
+	}
+	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, status, ""})
 	return err
+}
+
+// addStep adds the credits or the refund that the record under a reserved key stands for.
+func (c *Changes) addStep(key, encoded []byte) error {
+	switch kind := key[len(reservedPrefix)]; kind {
+	case reservedInbound:
+		batch, _, err := decodeJournal(encoded)
+		number := batch.Previous.Number
+		for entry := range batch.Entries.List() {
+			if number++; entry.Kind != channel.KindPromise && batch.Rejected.FindReason(number) == 0 {
+				c.Payments = append(c.Payments, PaymentChange{entry.Key, entry.From, entry.To, entry.Memo, entry.Amount, "credited", ""})
+			}
+		}
+		return err
+	case reservedRefund, reservedCredit:
+		value, err := decodeValue(encoded)
+		if err := cmp.Or(err, c.addPayment(key[reservedKeySize:], value)); err != nil {
+			return err
+		}
+		if step := &c.Payments[len(c.Payments)-1]; kind == reservedRefund {
+			step.Status, step.Reason = "refunded", step.Status
+		} else {
+			step.Status = "credited"
+		}
+	}
+	return nil
 }
 
 // addElement skips the elements that clients cannot read: the index by score,

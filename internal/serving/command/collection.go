@@ -19,6 +19,16 @@ const (
 	prefixSession      byte = 0x10
 	prefixSessionReply byte = 0x11
 	prefixFence        byte = 0x12
+
+	prefixOutbound     byte = 0x13
+	prefixInbound      byte = 0x14
+	prefixEntry        byte = 0x15
+	prefixRejection    byte = 0x16
+	prefixHeld         byte = 0x17
+	prefixBlocked      byte = 0x18
+	prefixGroup        byte = 0x19
+	prefixLeg          byte = 0x1a
+	prefixWaitingGroup byte = 0x1b
 )
 
 // The byte after a collection's id selects one of its indexes.

@@ -203,7 +203,7 @@ func getCommandReply(request string) string {
 
 func TestCommandMetadata(t *testing.T) {
 	for request, expected := range map[string]string{
-		"COMMAND INFO TRANSFER missing":              "*2 *10 $8 transfer :-5 *1 +write :1 :3 :1 *0 *0 *0 *0 $-1",
+		"COMMAND INFO TRANSFER missing":              "*2 *10 $8 transfer :-5 *1 +write :1 :2 :1 *0 *0 *0 *0 $-1",
 		"COMMAND INFO fcall_ro":                      "*1 *10 $8 fcall_ro :-3 *1 +readonly :3 :3 :1 *0 *0 *0 *0",
 		"COMMAND GETKEYS FCALL transfer 0":           "-ERR The command has no key arguments",
 		"COMMAND INFO info":                          "*1 *10 $4 info :-1 *0 :0 :0 :0 *0 *0 *0 *0",

@@ -90,7 +90,7 @@ func (e *execution) findMember(key []byte, value storedValue, member []byte) (en
 	var view hashView
 	switch {
 	case value.kind == kindPayment:
-		view.paymentFields, err = decodePaymentFields(key, value)
+		view.paymentFields, err = e.readPaymentFields(key, value)
 	case value.kind.isCollection():
 		view.collection, err = openCollection(key, value, value.kind)
 	default:

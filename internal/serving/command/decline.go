@@ -21,6 +21,8 @@ const (
 	paymentNotInteger
 	paymentAborted
 	paymentFutureID
+	// paymentSent is no decline: the amount has left the shard, and the record's route leads to the outcome.
+	paymentSent
 )
 
 var paymentStatuses = [...]struct {
@@ -36,6 +38,7 @@ var paymentStatuses = [...]struct {
 	paymentNotInteger:   {"wrongtype", errNotInteger + errorcode.FinalSuffix},
 	paymentAborted:      {"aborted", "ABORTED another command of the payment's transaction failed" + errorcode.FinalSuffix},
 	paymentFutureID:     {"futureid", "ERR the UUIDv7 of payment_key is more than 10 minutes in the future of the shard's time" + errorcode.FinalSuffix},
+	paymentSent:         {name: "pending"},
 }
 
 func (s paymentStatus) String() string { return paymentStatuses[s].name }
@@ -44,7 +47,7 @@ func (s paymentStatus) String() string { return paymentStatuses[s].name }
 func (s paymentStatus) getReply() replyError { return paymentStatuses[s].reply }
 
 func findDeclineStatus(reply replyError) (status paymentStatus, found bool) {
-	for status := paymentInsufficient; int(status) < len(paymentStatuses); status++ {
+	for status := paymentInsufficient; status < paymentSent; status++ {
 		if status.getReply().trimFinalSuffix() == reply.trimFinalSuffix() {
 			return status, true
 		}
@@ -56,7 +59,7 @@ func findDeclineStatus(reply replyError) (status paymentStatus, found bool) {
 // for status. state is from findPayment, and not paid.
 func (e *execution) declinePayment(call *Call, state paymentKeyState, status paymentStatus) replyError {
 	if state.obstacle == paymentWrongType {
-		e.putOccupiedKey(call.operands[paymentKeyIndex], e.newPaymentRecord(call, status))
+		e.putOccupiedKey(call.operands[paymentKeyIndex], e.newPaymentRecord(call.transfer.terms, status))
 	} else {
 		e.putPayment(call, state, status)
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
@@ -25,6 +26,16 @@ type execution struct {
 	// earlyTokens locates the tokens in reply.Buffer that precede the transaction's first write.
 	earlyTokens []byteRange
 
+	// entries and ticket are the results of Interpreter.GetEntries and GetTicket.
+	entries   []channel.Queued
+	ticket    Ticket
+	hasTicket bool
+	// usedChannels lists the destinations whose cached heads the transaction may have changed.
+	usedChannels []int
+	// collector is set while an ATOMIC debits legs that it credits later.
+	collector                                *legCollector
+	entryChunk, journalBuffer, settledBuffer []byte
+
 	hasWritten   bool
 	isRestricted bool // See Call.RestrictToPayments.
 	hasRequestID bool // Of the running command, or of its ATOMIC.
@@ -46,6 +57,7 @@ func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.reader, e.reply, e.earlyTokens = reader, reply, e.earlyTokens[:0]
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
 	e.remainingMatchSteps, e.hasOversizedReply = maxMatchStepCount, false
+	e.entries, e.usedChannels, e.hasTicket = e.entries[:0], e.usedChannels[:0], false
 	if reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}
@@ -151,6 +163,7 @@ func (e *execution) rollBack() {
 	e.hasWritten = false
 	e.primary.idempotencyHorizon = 0 // The discarded writes may have advanced it.
 	e.primary.watches.discardModified()
+	e.discardChannelChanges()
 	e.precomputation.resetUse()
 }
 
@@ -162,15 +175,19 @@ func (e *execution) getLatestGTID() gtid.GTID {
 	return gtid.GTID{Epoch: e.gtid.Epoch, Sequence: e.transaction.StateEnd()}
 }
 
-// writeToken replaces the id of an old transaction by a later one if it would be refused as ambiguous.
 func (e *execution) writeToken(id gtid.GTID) {
+	e.reply.WriteBulk(e.newToken(id).Append(e.shortStringBuffer[:0]))
+}
+
+// newToken replaces the id of an old transaction by a later one if it would be refused as ambiguous.
+func (e *execution) newToken(id gtid.GTID) gtid.Token {
 	if id.Epoch.IsShared() && !e.gtid.Epoch.IsShared() && e.primary.GetHistory != nil {
 		var isFound bool
 		if id, isFound = e.primary.GetHistory().FindOwnSuccessor(id); !isFound {
 			id = e.getLatestGTID() // The first frame of this epoch is not applied yet.
 		}
 	}
-	e.reply.WriteBulk(gtid.Token{Shard: e.primary.Shard, GTID: id}.Append(e.shortStringBuffer[:0]))
+	return gtid.Token{Shard: e.primary.Shard, GTID: id}
 }
 
 func (e *execution) writeOK() { e.reply.WriteSimpleString("OK") }

@@ -20,7 +20,7 @@ func (e *execution) openHash(key []byte) (hashView, error) {
 		return hashView{}, err
 	}
 	if value.kind == kindPayment {
-		fields, err := decodePaymentFields(key, value)
+		fields, err := e.readPaymentFields(key, value)
 		return hashView{collection: &collection{count: int64(len(fields))}, paymentFields: fields}, err
 	}
 	c, err := openCollection(key, value, kindHash)

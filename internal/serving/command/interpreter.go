@@ -15,7 +15,9 @@ import (
 	"math/big"
 	"sync"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
@@ -84,6 +86,10 @@ type Settings struct {
 	GetHistory func() gtid.Set
 	// CheckSpace, if set, returns an error while the disk is too full for more data.
 	CheckSpace func() error
+	// GetSlots returns the owners of the slots. If it is nil or returns nil, Shard owns all.
+	GetSlots func() *hashslot.Map
+	// MaxBacklogSize is the size in bytes of unsettled entries at which a channel refuses payments. It defaults to DefaultMaxBacklogSize.
+	MaxBacklogSize int
 }
 
 // primaryState is what commands share between transactions. None of it is replicated.
@@ -97,6 +103,10 @@ type primaryState struct {
 	fences map[uint16]uint64
 	// occupiedKeyFilter has every bit of the stored filter; nil means not loaded.
 	occupiedKeyFilter *big.Int
+	// outbound caches the ends of the channels by destination.
+	outbound map[int]*channel.Outbound
+	// These are the cursors of listNextElements.
+	blockedCursor, waitingCursor []byte
 }
 
 // NewInterpreter returns an Interpreter that has executed nothing.
@@ -108,7 +118,7 @@ func NewInterpreter(settings Settings) *Interpreter {
 // may be executed again if its first execution was discarded. precomputation is
 // nil, or is of call and has been run.
 //
-// An error is ErrFenced, or one that transaction returned. Its writes are then rolled back, and
+// An error is ErrFenced, a *ChannelError, or one that transaction returned. Its writes are then rolled back, and
 // the caller must discard the reply.
 func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transaction Transaction, reply *resp.Writer) error {
 	e := &i.execution
@@ -130,9 +140,21 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	if err != nil {
 		e.rollBack()
 	}
-	e.precomputation = nil
+	e.precomputation, e.collector = nil, nil
 	i.state.watches.commitModified()
 	return err
+}
+
+// GetEntries returns what the last Execute has added to the outbox. The slice is reused, but not its entries' bytes.
+func (i *Interpreter) GetEntries() []channel.Queued { return i.execution.entries }
+
+// GetTicket returns a ticket if the last Execute has appended a reply of "pending", which ends reply.
+func (i *Interpreter) GetTicket(reply *resp.Writer) (ticket Ticket, hasTicket bool) {
+	if e := &i.execution; e.hasTicket {
+		e.ticket.ReplyStart, e.ticket.ReplyEnd = e.replyOffset, len(reply.Buffer)
+		return e.ticket, true
+	}
+	return Ticket{}, false
 }
 
 // Discard rolls back the transaction of the last Execute.

@@ -6,12 +6,14 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 )
 
 // paymentRecord is the stored outcome of a TRANSFER. With uvarint integers:
 //
-//	record:  status, epoch, sequence, Unix time in ms (except in kindVersion1Payment), terms
+//	record:  status, epoch, sequence, Unix time in ms (except in kindVersion1Payment), route (if paymentSent), terms
+//	route:   source, destination, number
 //	terms:   amount, account (from), account (to), memo bytes
 //	account: length of the prefix shared with payment_key, suffix length, suffix bytes
 //
@@ -21,6 +23,7 @@ type paymentRecord struct {
 	status paymentStatus
 	gtid   gtid.GTID
 	timeMs int64
+	route  paymentRoute
 	terms  []byte
 }
 
@@ -32,7 +35,18 @@ type paymentTerms struct {
 
 func (r paymentRecord) append(buffer []byte) []byte {
 	buffer = appendGTID(binary.AppendUvarint(buffer, uint64(r.status)), r.gtid)
-	return append(binary.AppendUvarint(buffer, uint64(r.timeMs)), r.terms...)
+	if buffer = binary.AppendUvarint(buffer, uint64(r.timeMs)); r.status == paymentSent {
+		buffer = appendRoute(buffer, r.route)
+	}
+	return append(buffer, r.terms...)
+}
+
+func appendRoute(buffer []byte, route paymentRoute) []byte {
+	return appendUvarints(buffer, uint64(route.Source), uint64(route.Destination), route.number)
+}
+
+func (d *decoder) readRoute() paymentRoute {
+	return paymentRoute{channel.ID{Source: int(d.readUvarint()), Destination: int(d.readUvarint())}, d.readUvarint()}
 }
 
 func (t paymentTerms) append(buffer, paymentKey []byte) []byte {
@@ -65,8 +79,21 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 	if value.encoding != kindVersion1Payment {
 		record.timeMs = int64(input.readUvarint())
 	}
+	if record.status == paymentSent {
+		record.route = input.readRoute()
+	}
 	record.terms = input.remaining
 	return record, input.err
+}
+
+// readPaymentFields is decodePaymentFields with the present status of a payment that has left the shard.
+func (e *execution) readPaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
+	fields, err := decodePaymentFields(paymentKey, value)
+	if record, _ := decodePaymentRecord(value); err == nil && record.status == paymentSent {
+		record.status, err = e.findOutcome(paymentKey, record.route)
+		fields[slices.IndexFunc(fields, func(field Field) bool { return field.Name == "status" })].Value = []byte(record.status.String())
+	}
+	return fields, err
 }
 
 // decodePaymentFields copies the fields out of value.

@@ -104,7 +104,7 @@ func findLinkedToPayments(commands []*Call) map[*Call]bool {
 // Run reads and the moment at which Writes become readable. A call that only
 // reads takes effect at the snapshot, and conflicts with nothing.
 func (p *Precomputation) ConflictsWith(other *Call) bool {
-	return p.isWrite && (other.IsKeyScan() || slices.ContainsFunc(other.keys, func(key []byte) bool {
+	return p.isWrite && (other.IsKeyScan() || other.mayWriteAnyKey || slices.ContainsFunc(other.keys, func(key []byte) bool {
 		_, found := p.keys[string(key)]
 		return found
 	}))

@@ -134,7 +134,7 @@ func runScan(e *execution, call *Call) error {
 	page := e.newScanPage(options)
 	var decodeErr error
 	nextCursor, err := e.reader.ScanKeys(options.cursor, options.count, func(key, encoded []byte) {
-		if string(encoded) == writeset.ExpiredValue {
+		if string(encoded) == writeset.ExpiredValue || IsReservedKey(key) {
 			return
 		}
 		value, err := decodeValue(encoded)

@@ -128,6 +128,8 @@ func (s *Session) queueCall(call *Call) error {
 		return newReplyError("ERR Command '%s' not allowed inside a transaction, except around EXEC", numberedSpec.Name)
 	case call.spec == multiSpec || call.spec == watchSpec || call.spec == atomicSpec || call.spec.Flags&commandspec.FlagSession != 0:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.spec.Name)
+	case call.isCrossSlot():
+		return errCrossSlotPayment
 	case call.wrapper == readAfterSpec:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.wrapper.Name)
 	case s.isAborted:

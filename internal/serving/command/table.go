@@ -32,6 +32,7 @@ var (
 var definitions = orderDefinitions([]*definition{
 	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, tokenWatchSpec, requireSpec,
 	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, sessionSpec, numberedSpec, fenceSpec, fcallSpec, fcallReadOnlySpec,
+	define("cascade.channels", implementation{run: runChannels}),
 	define("ping", implementation{run: runPing}),
 	define("cascade.deadline", implementation{parse: parseDeadline, run: runDeadline}),
 	define("echo", implementation{run: runEcho}),

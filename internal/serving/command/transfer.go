@@ -2,10 +2,12 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -30,7 +32,8 @@ type transferOperands struct {
 	keyTime            writeset.KeyTime
 	hasKeyTime         bool
 	// terms is the encoding of the parameters in a paymentRecord.
-	terms []byte
+	terms, memo []byte
+	toSlot      int
 }
 
 func parseTransfer(call *Call) error {
@@ -42,7 +45,14 @@ func parseTransfer(call *Call) error {
 	if bytes.Equal(operands[fromKeyIndex], operands[toKeyIndex]) {
 		return replyError("ERR from_key and to_key must differ")
 	}
-	call.transfer = transferOperands{amount: amount, terms: call.transfer.terms[:0]}
+	if err := checkKey(operands[toKeyIndex]); err != nil {
+		return err
+	}
+	call.keys = append(call.keys, operands[toKeyIndex])
+	call.transfer = transferOperands{amount: amount, terms: call.transfer.terms[:0], toSlot: hashslot.Compute(operands[toKeyIndex])}
+	if call.transfer.toSlot != call.slot && call.wrapper != nil {
+		return errCrossSlotPayment
+	}
 	call.transfer.keyTime, call.transfer.hasKeyTime = writeset.ParseKeyTime(operands[paymentKeyIndex])
 	memo, err := call.transfer.parseOptions(operands[firstOptionIndex:])
 	if err != nil {
@@ -52,7 +62,7 @@ func parseTransfer(call *Call) error {
 		return newReplyError("ERR memo_size=%d exceeds the limit of %d bytes", len(memo), MaxMemoSize)
 	}
 	terms := paymentTerms{amount: amount, from: operands[fromKeyIndex], to: operands[toKeyIndex], memo: memo}
-	call.transfer.terms = terms.append(call.transfer.terms, operands[paymentKeyIndex])
+	call.transfer.terms, call.transfer.memo = terms.append(call.transfer.terms, operands[paymentKeyIndex]), memo
 	return nil
 }
 
@@ -81,9 +91,18 @@ func runTransfer(e *execution, call *Call) error {
 	if err != nil {
 		return err
 	}
-	if key.isPaid {
-		e.writePaymentReply("duplicate", key.paidAt)
-		return nil
+	switch {
+	case key.isPaid:
+		return e.writeDuplicate(call, key)
+	case e.collector != nil:
+		return e.debitLeg(call, key)
+	case !call.isCrossSlot():
+	case !e.transaction.FormatVersion().GetFeatures().HasAtomic:
+		return newReplyError("CROSSSLOT to_key is in another slot, which needs format_version=5, and this shard has %d", e.transaction.FormatVersion())
+	default:
+		if destination := e.primary.GetSlotOwner(call.transfer.toSlot); destination != e.primary.Shard {
+			return e.sendPayment(call, key, destination)
+		}
 	}
 	status := key.obstacle
 	if status == paymentOK {
@@ -94,30 +113,50 @@ func runTransfer(e *execution, call *Call) error {
 	if status != paymentOK {
 		return e.declinePayment(call, key, status)
 	}
-	e.putPayment(call, key, paymentOK)
-	e.writePaymentReply("ok", e.gtid)
+	if e.putPayment(call, key, paymentOK); call.isCrossSlot() {
+		writeCreditedReply(e.reply, "ok", e.newToken(e.gtid), e.newToken(e.gtid))
+	} else {
+		e.writePaymentReply("ok", e.gtid)
+	}
 	return nil
 }
 
 // moveAmount updates both balances, or returns the reason to decline the payment.
 func (e *execution) moveAmount(call *Call) (paymentStatus, error) {
 	fromKey, toKey, amount := call.operands[fromKeyIndex], call.operands[toKeyIndex], call.transfer.amount
-	fromBalance, status, err := e.getBalance(fromKey, paymentUnknownFrom)
-	if status != paymentOK || err != nil {
-		return status, err
+	fromBalance, debitStatus, err := e.checkDebit(call)
+	// Within a slot, a missing payee precedes a low balance. Another shard's payee is never asked then.
+	if err != nil || debitStatus != paymentOK && (debitStatus != paymentInsufficient || call.isCrossSlot()) {
+		return debitStatus, err
 	}
-	toBalance, status, err := e.getBalance(toKey, paymentUnknownTo)
+	toBalance, status, err := e.checkCredit(toKey, amount)
 	switch {
-	case status != paymentOK || err != nil:
+	case err != nil || status != paymentOK && status != paymentOverflow:
 		return status, err
-	case fromBalance < math.MinInt64+amount || fromBalance-amount < call.transfer.minBalance:
-		return paymentInsufficient, nil
-	case toBalance > math.MaxInt64-amount:
-		return paymentOverflow, nil
+	case debitStatus != paymentOK || status != paymentOK:
+		return cmp.Or(debitStatus, status), nil
 	}
 	e.putInteger(fromKey, fromBalance-amount)
 	e.putInteger(toKey, toBalance+amount)
 	return paymentOK, nil
+}
+
+// checkDebit returns the balance of from_key, and the reason for which it cannot pay.
+func (e *execution) checkDebit(call *Call) (int64, paymentStatus, error) {
+	balance, status, err := e.getBalance(call.operands[fromKeyIndex], paymentUnknownFrom)
+	if amount := call.transfer.amount; status == paymentOK && (balance < math.MinInt64+amount || balance-amount < call.transfer.minBalance) {
+		status = paymentInsufficient
+	}
+	return balance, status, err
+}
+
+// checkCredit returns the balance of account, and the reason for which it cannot take amount.
+func (e *execution) checkCredit(account []byte, amount int64) (int64, paymentStatus, error) {
+	balance, status, err := e.getBalance(account, paymentUnknownTo)
+	if status == paymentOK && balance > math.MaxInt64-amount {
+		status = paymentOverflow
+	}
+	return balance, status, err
 }
 
 func (e *execution) writePaymentReply(status string, id gtid.GTID) {
@@ -128,8 +167,11 @@ func (e *execution) writePaymentReply(status string, id gtid.GTID) {
 
 // paymentKeyState describes a payment key that has paid, or whose outcome is not stored yet.
 type paymentKeyState struct {
-	isPaid bool
-	paidAt gtid.GTID
+	// isPaid says that the amount was debited at paidAt, and has not been refunded. It may still be if isPending.
+	isPaid, isPending, isRefunded bool
+	paidAt                        gtid.GTID
+	// route is zero unless the payment has left the shard, or is in a group.
+	route paymentRoute
 	// obstacle is paymentWrongType or paymentFutureID if the key itself causes a decline.
 	obstacle paymentStatus
 }
@@ -152,10 +194,15 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 		return state, err
 	case !bytes.Equal(record.terms, call.transfer.terms):
 		return state, errPaymentConflict
-	case record.status != paymentOK:
-		return state, record.status.getReply()
+	case record.status == paymentSent:
+		if record.status, err = e.findOutcome(call.operands[paymentKeyIndex], record.route); err != nil {
+			return state, err
+		}
 	}
-	return paymentKeyState{isPaid: true, paidAt: record.gtid}, nil
+	if record.status != paymentOK && record.status != paymentSent {
+		return paymentKeyState{isRefunded: record.route.number != 0}, record.status.getReply()
+	}
+	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, paidAt: record.gtid, route: record.route}, nil
 }
 
 func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64, paymentStatus, error) {
@@ -172,16 +219,19 @@ func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64,
 	return 0, paymentNotInteger, nil
 }
 
-func (e *execution) newPaymentRecord(call *Call, status paymentStatus) paymentRecord {
-	return paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: call.transfer.terms}
+func (e *execution) newPaymentRecord(terms []byte, status paymentStatus) paymentRecord {
+	return paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: terms}
 }
 
 // putPayment takes the state that findPayment has returned. A timed record of the future would pin its file until then.
 func (e *execution) putPayment(call *Call, state paymentKeyState, status paymentStatus) {
-	key := call.operands[paymentKeyIndex]
-	record := e.newPaymentRecord(call, status)
-	e.markModified(key)
-	if e.primary.RequiresTimedKeys && call.transfer.hasKeyTime && state.obstacle != paymentFutureID {
+	record := e.newPaymentRecord(call.transfer.terms, status)
+	record.route = state.route
+	e.putRecord(call.operands[paymentKeyIndex], record, e.primary.RequiresTimedKeys && call.transfer.hasKeyTime && state.obstacle != paymentFutureID)
+}
+
+func (e *execution) putRecord(key []byte, record paymentRecord, isTimed bool) {
+	if e.markModified(key); isTimed {
 		e.transaction.PutTimedRecord(key, record.append(e.startValue(kindTimedPayment)))
 	} else {
 		e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))

@@ -20,6 +20,7 @@ const (
 	kindSortedSet                        // See collection.
 	kindPayment                          // See paymentRecord.
 	kindTimedPayment                     // A paymentRecord that expires by the time in its key.
+	kindJournal                          // A channel.Batch, under a reserved key.
 )
 
 // String returns the reply of TYPE.

@@ -17,7 +17,7 @@ func isWrapper(spec *definition) bool {
 
 // unwrap moves the wrapper from spec to wrapper and resolves the wrapped command.
 func (c *Call) unwrap() error {
-	if err := checkKeySize(c.operands[0]); err != nil {
+	if err := checkKey(c.operands[0]); err != nil {
 		return err
 	}
 	c.wrapper = c.spec

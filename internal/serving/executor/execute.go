@@ -83,6 +83,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 	const replyOverhead = 16
 	predictedSize := min(group.valueSize, maxGroupSize) + replyOverhead*group.Len()
 	group.Replies.Buffer, group.Failures, group.readEpoch = slices.Grow(group.Replies.Buffer[:0], predictedSize), nil, 0
+	group.Tickets = group.Tickets[:0]
 	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 	p.overlay.warmCache(group)
 	for index := range group.requests {
@@ -138,6 +139,9 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	replyStart := len(group.Replies.Buffer)
 	err := p.executeTransaction(group, request)
 	if err == nil {
+		if ticket, hasTicket := p.interpreter.GetTicket(&group.Replies); hasTicket {
+			group.Tickets = append(group.Tickets, ticket)
+		}
 		// The sender repeats the request in a new session, and the later ones must still follow it.
 		if group.Stream.IsResumable() && bytes.HasPrefix(group.Replies.Buffer[replyStart:], []byte("-"+errorcode.NoSession)) {
 			group.Stream.RefuseBurst()
@@ -154,6 +158,8 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	case errors.Is(err, errFollowsRejection):
 		group.Stream.RefuseBurst()
 		group.addUnexecuted(request.call, ReasonFollowsRefusal)
+	case errors.As(err, new(*command.ChannelError)): // One closed channel must not hold up a stream that many clients share.
+		group.addFailure(NewFailure(request.call, err))
 	default:
 		group.Stream.RecordRejection()
 		group.addFailure(NewFailure(request.call, err))
@@ -203,6 +209,7 @@ func (p *pipeline) getPayloadSize(precomputation *command.Precomputation) int {
 // commitTransaction adds the transaction's own writes to the frame and the overlay, and precomputed ones only to the frame.
 func (p *pipeline) commitTransaction(precomputation *command.Precomputation) {
 	p.last++
+	p.open.entries = append(p.open.entries, p.interpreter.GetEntries()...)
 	p.overlay.add(p.last, p.transaction.Pending())
 	switch {
 	case !precomputation.HasUsedWrites():

@@ -33,8 +33,10 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/timeouts"
@@ -87,6 +89,12 @@ type Options struct {
 	BatchInterval time.Duration
 	// CheckSpace, if set, returns an error while the disk is too full for more data. It must be cheap.
 	CheckSpace func() error
+	// GetSlots and MaxBacklogSize are those of command.Settings.
+	GetSlots       func() *hashslot.Map
+	MaxBacklogSize int
+	// OnEntries, if set, takes the entries that a frame of epoch has added to the outbox, once it has
+	// committed and before its groups complete. It may keep them, and must not block.
+	OnEntries func(epoch gtid.Epoch, entries []channel.Queued)
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -140,6 +148,7 @@ type Executor struct {
 	replicator Replicator
 	shardClock *shardclock.Clock
 	checkSpace func() error
+	onEntries  func(gtid.Epoch, []channel.Queued)
 	limits     limits
 	metrics    *metrics
 	monitor    monitor
@@ -179,6 +188,7 @@ func New(options Options) *Executor {
 	return &Executor{
 		settings: command.Settings{
 			Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace,
+			GetSlots: options.GetSlots, MaxBacklogSize: options.MaxBacklogSize,
 			GetHistory: func() gtid.Set { return options.Engine.Applied().History },
 		},
 		engine:           options.Engine,
@@ -186,9 +196,10 @@ func New(options Options) *Executor {
 		replicator:       options.Replicator,
 		shardClock:       cmp.Or(options.ShardClock, shardclock.New(time.Now, time.Time{})),
 		checkSpace:       options.CheckSpace,
+		onEntries:        options.OnEntries,
 		limits:           limits,
 		metrics:          newMetrics(options.Registerer),
-		monitor:          monitor{wake: wakeup.New(), applyRequested: wakeup.New(), primaryChanged: make(chan struct{})},
+		monitor:          monitor{wake: wakeup.New(), applyRequested: wakeup.New(), primaryChanged: make(chan struct{}), roleChanged: make(chan struct{})},
 		diskReadLimit:    semaphore.NewWeighted(maxDiskReadCount),
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}

@@ -37,6 +37,8 @@ type Group struct {
 	// Replies receives the reply of each Committed request, and Failures describes the others. Both are in order.
 	Replies  resp.Writer
 	Failures []Failure
+	// Tickets stands for the replies of "pending", in order.
+	Tickets []command.Ticket
 	// Memory covers the requests, the prefetched values and the replies. The
 	// owner releases it.
 	Memory memorybudget.Reservation
@@ -45,10 +47,11 @@ type Group struct {
 	// OnDelay, if set, is called when the group begins to wait for large requests, which can take seconds. It must not block.
 	OnDelay func()
 
-	requests    []request
-	requestSize int
-	burst       uint64
-	submittedAt time.Time
+	spareReplies []byte
+	requests     []request
+	requestSize  int
+	burst        uint64
+	submittedAt  time.Time
 	// firstIndex is the number of requests that Stream submitted before the group.
 	firstIndex int64
 
@@ -157,7 +160,7 @@ func (g *Group) addCost(call *command.Call) {
 // IsCommittedRead reports whether the group was filled by AddCommittedRead.
 func (g *Group) IsCommittedRead() bool { return g.readEpoch != 0 }
 
-// Reset empties the group for reuse. It changes no exported field except Replies and Failures.
+// Reset empties the group for reuse. It changes no exported field except Replies, Failures and Tickets.
 func (g *Group) Reset() {
 	for _, request := range g.requests {
 		request.call.Reset()
@@ -167,7 +170,8 @@ func (g *Group) Reset() {
 		g.prefetched, g.batchKeys = nil, nil
 	}
 	g.clearPrefetched()
-	g.Failures = nil
+	clear(g.Tickets)
+	g.Failures, g.Tickets = nil, g.Tickets[:0]
 	g.requests, g.Replies.Buffer = g.requests[:0], recycleBuffer(g.Replies.Buffer)
 	g.requestSize, g.readEpoch, g.argumentCount, g.argumentSize, g.checkedGeneration = 0, 0, 0, 0, 0
 	g.hasPayment, g.mayBeLarge, g.needsPrecomputation, g.precomputation = false, false, false, nil

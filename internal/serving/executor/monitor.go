@@ -27,6 +27,8 @@ type monitor struct {
 	finalProgress shard.Progress
 	// primaryChanged is closed and replaced when PrimaryEpoch changes, or the node becomes a candidate.
 	primaryChanged chan struct{}
+	// roleChanged is closed and replaced when LeaderEpoch changes.
+	roleChanged    chan struct{}
 	appliedWaiters []appliedWaiter
 	// appliedCurrentAt is the CurrentAt of the newest sample that storage has
 	// applied, and sample the next report that it has to reach.
@@ -52,6 +54,10 @@ func (e *Executor) Observe(progress shard.Progress) {
 	if previous.PrimaryEpoch != progress.PrimaryEpoch || progress.IsCandidate && !previous.IsCandidate {
 		close(m.primaryChanged)
 		m.primaryChanged = make(chan struct{})
+	}
+	if previous.LeaderEpoch != progress.LeaderEpoch {
+		close(m.roleChanged)
+		m.roleChanged = make(chan struct{})
 	}
 	m.advanceCurrentAt(e.engine.AppliedSequence())
 	m.mutex.Unlock()
@@ -161,6 +167,20 @@ func (e *Executor) WaitForPrimary(ctx context.Context, afterEpoch gtid.Epoch) {
 			if e.Progress().IsCandidate {
 				return
 			}
+		case <-ctx.Done():
+		}
+	}
+}
+
+// WaitForRoleChange blocks until Progress.LeaderEpoch is no longer leaderEpoch, or ctx ends.
+func (e *Executor) WaitForRoleChange(ctx context.Context, leaderEpoch gtid.Epoch) {
+	m := &e.monitor
+	m.mutex.Lock()
+	current, changed := m.progress.LeaderEpoch, m.roleChanged
+	m.mutex.Unlock()
+	if current == leaderEpoch {
+		select {
+		case <-changed:
 		case <-ctx.Done():
 		}
 	}

@@ -40,6 +40,8 @@ const (
 	ReasonOvertaken Reason = "overtaken"
 	// ReasonDiskFull has the error of Options.CheckSpace.
 	ReasonDiskFull Reason = "disk_full"
+	// ReasonChannel has a *command.ChannelError.
+	ReasonChannel Reason = "channel"
 	// ReasonLimit has the error of a request that needs too much work or space.
 	ReasonLimit Reason = "limit"
 	// ReasonMemory has an error of package memorybudget.
@@ -71,6 +73,8 @@ func NewFailure(call *command.Call, err error) Failure {
 	switch {
 	case errors.As(err, new(diskFullError)):
 		failure.Reason = ReasonDiskFull
+	case errors.As(err, new(*command.ChannelError)):
+		failure.Reason = ReasonChannel
 	case errors.As(err, new(limitError)):
 		failure.Reason = ReasonLimit
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):
@@ -94,7 +98,7 @@ func (g *Group) addUnexecuted(call *command.Call, reason Reason) {
 
 // completeUnexecuted discards the group's replies. Each request is NotExecuted, unless it is marked as uncertain.
 func (g *Group) completeUnexecuted(reason Reason) {
-	g.Replies.Buffer, g.Failures = g.Replies.Buffer[:0], nil
+	g.Replies.Buffer, g.Failures, g.Tickets = g.Replies.Buffer[:0], nil, g.Tickets[:0]
 	for index, request := range g.requests {
 		switch {
 		case request.isUncertain:
@@ -106,4 +110,25 @@ func (g *Group) completeUnexecuted(reason Reason) {
 		}
 	}
 	g.OnComplete()
+}
+
+// ApplyTickets replaces the reply of each ticket by that for its present state, and drops the tickets.
+func (g *Group) ApplyTickets() {
+	previous, offset, failures := g.Replies.Buffer, 0, g.Failures
+	g.Replies.Buffer = g.spareReplies[:0]
+	copyUntil := func(end int) {
+		for ; len(failures) > 0 && failures[0].ReplyOffset <= end; failures = failures[1:] {
+			failures[0].ReplyOffset += len(g.Replies.Buffer) - offset
+		}
+		g.Replies.Buffer = append(g.Replies.Buffer, previous[offset:end]...)
+	}
+	for index := range g.Tickets {
+		ticket := &g.Tickets[index]
+		copyUntil(ticket.ReplyStart)
+		ticket.WriteReply(&g.Replies)
+		offset = ticket.ReplyEnd
+	}
+	copyUntil(len(previous))
+	clear(g.Tickets)
+	g.Tickets, g.spareReplies = g.Tickets[:0], recycleBuffer(previous)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -69,6 +70,8 @@ type batch struct {
 	// stateEnd must commit before the replies are sent. It is last, without any control frames at the end.
 	stateEnd    gtid.Sequence
 	payloadSize int
+	// entries is what the frame adds to the outbox.
+	entries []channel.Queued
 	// round is the confirmation round of a batch that has no frame.
 	round    uint64
 	sealedAt time.Time
@@ -154,13 +157,20 @@ func (p *pipeline) release(progress shard.Progress) {
 	}
 	p.removeSealed(safeCount, func(sealed *batch) {
 		p.metrics.observeRelease(sealed, p.now)
-		for _, group := range sealed.groups {
-			group.OnComplete()
-		}
+		p.completeCommitted(sealed, p.epoch)
 		if sealed.checksumResults != nil {
 			sealed.checksumResults <- checksumResult{id: gtid.GTID{Epoch: p.epoch, Sequence: sealed.last}}
 		}
 	})
+}
+
+func (p *pipeline) completeCommitted(committed *batch, epoch gtid.Epoch) {
+	if len(committed.entries) > 0 && p.onEntries != nil {
+		p.onEntries(epoch, committed.entries)
+	}
+	for _, group := range committed.groups {
+		group.OnComplete()
+	}
 }
 
 // removeSealed passes the oldest count sealed batches to settle, and recycles them.

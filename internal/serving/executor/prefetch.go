@@ -57,10 +57,13 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 	firstIndex, previousSize, keys := len(group.prefetched), group.valueSize, target.call.Keys()
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
 	var err error
-	if target.call.Name() == "transfer" {
+	if isTransfer := target.call.Name() == "transfer"; isTransfer || target.call.GetChannelResult() != nil {
+		if slot, isCrossSlot := target.call.GetPayeeSlot(); isCrossSlot && e.settings.GetSlotOwner(slot) != e.settings.Shard {
+			keys = keys[:len(keys)-1]
+		}
 		for index, key := range keys {
 			group.deferred = append(group.deferred, len(group.prefetched))
-			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key), isPaymentKey: index == 0})
+			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key), isPaymentKey: isTransfer && index == 0})
 		}
 	} else if err = e.prefetchValues(group, keys, false, requestSize); err == nil {
 		elementKeys := target.call.ListElementKeys(func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value })

@@ -47,9 +47,7 @@ func (p *pipeline) resolveBatches() {
 		}
 	}
 	for _, committed := range p.unresolved[:committedCount] {
-		for _, group := range committed.groups {
-			group.OnComplete()
-		}
+		p.completeCommitted(&committed.batch, committed.epoch)
 	}
 	if p.unresolved = slices.Delete(p.unresolved, 0, committedCount); len(p.unresolved) == 0 {
 		return

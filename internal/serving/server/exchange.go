@@ -67,6 +67,10 @@ func (x *exchange) markDelayed() {
 
 // handleOutcomes implements executor.Group.OnComplete.
 func (x *exchange) handleOutcomes() {
+	if channels := x.pipeline.refuser.server.options.Channels; len(x.Tickets) > 0 && channels != nil {
+		x.awaitTickets(channels)
+		return
+	}
 	if len(x.Failures) == 0 {
 		x.complete()
 		return
@@ -84,14 +88,19 @@ func (x *exchange) handleOutcomes() {
 
 // complete follows the last reply of x.
 func (x *exchange) complete() {
-	if x.class.addPending(-x.classSize); x.delayedSize > 0 {
-		x.class.delayedSize.Add(int64(-x.delayedSize))
-		x.delayedSize = 0
-	}
+	x.releaseClass()
 	if x.usesOverlay {
 		x.pipeline.overlayCount.Add(-1)
 	}
 	x.pipeline.client.Output.CompleteEntry(&x.entry)
+}
+
+// releaseClass stops counting x towards its class's limit.
+func (x *exchange) releaseClass() {
+	if x.class.addPending(-x.classSize); x.delayedSize > 0 {
+		x.class.delayedSize.Add(int64(-x.delayedSize))
+	}
+	x.classSize, x.delayedSize = 0, 0
 }
 
 // DeliverReplies implements frontend.ReplySource.

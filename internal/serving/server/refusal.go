@@ -32,6 +32,7 @@ var refusals = map[executor.Reason]refusal{
 	executor.ReasonPrecedesWrite:  {"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"},
 	executor.ReasonOvertaken:      {"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"},
 	executor.ReasonDiskFull:       {label: "disk_full", code: errorcode.DiskFull},
+	executor.ReasonChannel:        {label: "channel", code: errorcode.Channel},
 	executor.ReasonLimit:          {label: "read_size", code: errorcode.OutOfMemory},
 	executor.ReasonMemory:         {label: "memory", code: errorcode.OutOfMemory},
 	executor.ReasonStorage:        {label: "storage", code: errorcode.IOError},

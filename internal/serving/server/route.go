@@ -81,6 +81,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	if call.UsesSession() {
 		call.SetAccount(r.session.user)
 	}
+	r.waitForChannels(call)
 	var err error
 	switch path := r.chooseExecutionPath(call); path {
 	case pathExecutor, pathSnapshotRead:

@@ -46,6 +46,8 @@ type Options struct {
 	Shard     int
 	Executor  *executor.Executor
 	Engine    executor.Engine
+	// Channels may be nil. A payment to another shard is then answered as pending.
+	Channels Channels
 	// Log holds the transactions of the change feed.
 	Log *wal.Log
 	// Routes returns the current routes, or nil until they are known.

@@ -1,0 +1,121 @@
+package command
+
+import (
+	"errors"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/commandspec"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// The calls of a channel come from the node itself. No client can send them, and their result is no reply.
+
+// ChannelResult is the result of such a call. It is valid only once the call has committed.
+type ChannelResult struct {
+	// Err is set if the call has done nothing.
+	Err error
+	// Receipt is that of a delivery or a replay.
+	Receipt channel.Receipt
+	// Heads holds the outbound ends that the call has read or changed.
+	Heads []channel.Outbound
+	// Entries is the result of a load.
+	Entries []channel.Queued
+	// Held is the result of a survey.
+	Held channel.Held
+	// HasUnsettledLegs says that a settlement has stopped before a leg of a group.
+	HasUnsettledLegs bool
+	// Finished lists the groups that the call has ended.
+	Finished []FinishedGroup
+	// Overdrafts lists the accounts that a restore has left below zero, and Unrecorded
+	// the payment keys whose record it could not write, because they are in use or expired.
+	Overdrafts, Unrecorded []string
+}
+
+// FinishedGroup is the end of a request with several legs.
+type FinishedGroup struct {
+	Group   uint64
+	Outcome Outcome
+}
+
+// ErrChannelsUnsupported is the ChannelResult.Err of a shard below format version 5.
+var ErrChannelsUnsupported = errors.New("payments between shards need format_version=5")
+
+const (
+	// flagsAddingData marks a call that a full disk refuses, and flagsAlwaysAccepted one that it never does.
+	flagsAddingData     = commandspec.FlagWrite | commandspec.FlagPayment
+	flagsAlwaysAccepted = flagsAddingData | commandspec.FlagRemoves | commandspec.FlagSession
+)
+
+func newChannelCall(name string, flags commandspec.Flags, run func(e *execution, result *ChannelResult) error) *Call {
+	spec := &definition{Spec: commandspec.Spec{Name: name, Flags: flags}}
+	spec.run = func(e *execution, call *Call) error {
+		if *call.channelResult = (ChannelResult{}); !e.transaction.FormatVersion().GetFeatures().HasAtomic {
+			call.channelResult.Err = ErrChannelsUnsupported
+			return nil
+		}
+		return run(e, call.channelResult)
+	}
+	call := &Call{spec: spec, flags: flags, slot: NoSlot, channelResult: new(ChannelResult)}
+	call.AppendArgument([]byte(name))
+	return call
+}
+
+// GetChannelResult returns nil for a client's call.
+func (c *Call) GetChannelResult() *ChannelResult { return c.channelResult }
+
+// NewSurveyCall returns a call that reads the ends of the channels to all other shards.
+func NewSurveyCall(shardCount int) *Call {
+	return newChannelCall("cascade.survey", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) (err error) {
+		for destination := range shardCount {
+			if destination == e.primary.Shard {
+				continue
+			}
+			head, err := e.getOutbound(destination)
+			if err != nil {
+				return err
+			}
+			result.Heads = append(result.Heads, *head)
+		}
+		result.Held, err = readHeld(e.reader)
+		return err
+	})
+}
+
+// NewLoadCall returns a call that reads about maxSize bytes of the unsettled entries for destination after the number after.
+func NewLoadCall(destination int, after uint64, maxSize int) *Call {
+	return newChannelCall("cascade.load", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		head, err := e.getOutbound(destination)
+		if err != nil {
+			return err
+		}
+		result.Heads = []channel.Outbound{*head}
+		if after := max(after, head.Settled.Number); after < head.Sent.Number {
+			result.Entries, err = readEntries(e.reader, head.ID, after, head.Sent.Number, maxSize)
+		}
+		return err
+	})
+}
+
+// NewRetryCall returns a call that applies the blocked amounts that now fit, and releases the groups whose channels have opened.
+func NewRetryCall() *Call {
+	call := newChannelCall("cascade.retry", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		if err := e.retryBlocked(); err != nil {
+			return err
+		}
+		return e.retryReleases(result)
+	})
+	call.mayWriteAnyKey = true
+	return call
+}
+
+// getCreditToken returns a token that follows the settled credits of shard.
+func (e *execution) getCreditToken(shard int) (gtid.Token, error) {
+	if shard == e.primary.Shard {
+		return gtid.Token{Shard: shard, GTID: e.getLatestGTID()}, nil
+	}
+	head, err := e.getOutbound(shard)
+	if err != nil {
+		return gtid.Token{}, err
+	}
+	return gtid.Token{Shard: shard, GTID: head.CreditedAt}, nil
+}

@@ -1,0 +1,160 @@
+package command
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Both ends of a channel keep a head. The source's lacks Sent, which is the position of its last
+// entry, so that a payment writes one element. With uvarint values:
+//
+//	channel:       source (2 bytes), destination (2 bytes)
+//	position:      number, hash, total, size
+//	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
+//	               last refund, credit GTID, agreed epoch, journal time, stop (text)
+//	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
+//	               last rejection, source epoch, journal time
+
+const channelIDSize = 4
+
+func appendChannelID(buffer []byte, id channel.ID) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, uint16(id.Source)), uint16(id.Destination))
+}
+
+func decodeChannelID(encoded []byte) channel.ID {
+	return channel.ID{Source: int(binary.BigEndian.Uint16(encoded)), Destination: int(binary.BigEndian.Uint16(encoded[2:]))}
+}
+
+func appendChannelKey(buffer []byte, prefix byte, id channel.ID) []byte {
+	return appendChannelID(append(buffer, prefix), id)
+}
+
+func appendNumberedKey(buffer []byte, prefix byte, id channel.ID, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendChannelKey(buffer, prefix, id), number)
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendPosition(buffer []byte, p channel.Position) []byte {
+	return appendUvarints(buffer, p.Number, p.Hash, p.Total, p.Size)
+}
+
+func (d *decoder) readPosition() channel.Position {
+	return channel.Position{Number: d.readUvarint(), Hash: d.readUvarint(), Total: d.readUvarint(), Size: d.readUvarint()}
+}
+
+func (e *execution) putElement(key, value []byte) {
+	e.hasWritten = true
+	e.transaction.PutElement(key, value)
+}
+
+func (e *execution) putOutbound(head *channel.Outbound) {
+	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Settled), head.RefundedTotal, head.Rejections, head.LastRefund)
+	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal))
+	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixOutbound, head.ID), append(value, head.Stop...))
+}
+
+func decodeOutbound(id channel.ID, encoded []byte) (channel.Outbound, error) {
+	input := decoder{remaining: encoded}
+	head := channel.Outbound{
+		ID: id, Settled: input.readPosition(), RefundedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRefund: input.readUvarint(),
+		CreditedAt: input.readGTID(), AgreedEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()),
+	}
+	head.Stop = channel.Stop(input.remaining)
+	return head, input.err
+}
+
+// readOutbound leaves Sent unset.
+func readOutbound(reader Reader, id channel.ID) (channel.Outbound, error) {
+	encoded, found, err := reader.GetElement(appendChannelKey(nil, prefixOutbound, id), nil)
+	if err != nil || !found {
+		return channel.Outbound{ID: id, Stop: channel.StopUnconfirmed}, err
+	}
+	return decodeOutbound(id, encoded)
+}
+
+func readSentPosition(reader Reader, head *channel.Outbound) error {
+	input := decoder{}
+	head.Sent = head.Settled
+	lower, upper := appendNumberedKey(nil, prefixEntry, head.ID, head.Settled.Number+1), appendNumberedKey(nil, prefixEntry, head.ID, math.MaxUint64)
+	err := reader.IterateElements(lower, upper, true, func(_, value []byte) bool {
+		input.remaining = value
+		head.Sent = input.readPosition()
+		return false
+	})
+	return cmp.Or(err, input.err)
+}
+
+func (e *execution) putInbound(head *channel.Inbound) {
+	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Applied),
+		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal))
+	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixInbound, head.ID), value)
+}
+
+func decodeInbound(id channel.ID, encoded []byte) (channel.Inbound, error) {
+	input := decoder{remaining: encoded}
+	head := channel.Inbound{
+		ID: id, Applied: input.readPosition(), CreditedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRejection: input.readUvarint(),
+		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()),
+	}
+	return head, input.err
+}
+
+func readInbound(reader Reader, id channel.ID) (channel.Inbound, error) {
+	encoded, found, err := reader.GetElement(appendChannelKey(nil, prefixInbound, id), nil)
+	if err != nil || !found {
+		return channel.Inbound{ID: id}, err
+	}
+	return decodeInbound(id, encoded)
+}
+
+func listHeads[Head any](reader Reader, prefix byte, decode func(channel.ID, []byte) (Head, error)) ([]Head, error) {
+	heads := []Head{}
+	var decodeErr error
+	err := reader.IterateElements([]byte{prefix}, []byte{prefix + 1}, false, func(key, value []byte) bool {
+		var head Head
+		head, decodeErr = decode(decodeChannelID(key[1:]), value)
+		heads = append(heads, head)
+		return decodeErr == nil
+	})
+	return heads, cmp.Or(err, decodeErr)
+}
+
+// ReadChannels returns the shard's ends of its channels. reader must show one state throughout.
+// The stored Stop does not reflect a recovery of this shard: see channel.Outbound.IsConfirmedIn.
+func ReadChannels(reader Reader) (state channel.State, err error) {
+	if state.Outbound, err = listHeads(reader, prefixOutbound, decodeOutbound); err != nil {
+		return state, err
+	}
+	for index := range state.Outbound {
+		if err := readSentPosition(reader, &state.Outbound[index]); err != nil {
+			return state, err
+		}
+	}
+	if state.Inbound, err = listHeads(reader, prefixInbound, decodeInbound); err != nil {
+		return state, err
+	}
+	state.Held, err = readHeld(reader)
+	return state, err
+}
+
+// runChannels handles CASCADE.CHANNELS.
+func runChannels(e *execution, _ *Call) error {
+	state, err := ReadChannels(e.reader)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(state)
+	e.reply.WriteBulk(encoded)
+	return err
+}

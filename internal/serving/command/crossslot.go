@@ -1,0 +1,78 @@
+package command
+
+import (
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/commandspec"
+)
+
+// A payment to another slot of this shard is one transaction, like any other. One to
+// another shard is debited here, and its entry in the outbox takes it from there.
+
+const errCrossSlotPayment replyError = "CROSSSLOT to_key may be in another slot only in a TRANSFER of its own or in ATOMIC, not in MULTI, WITHGTID or IDEMPOTENT"
+
+// GetPayeeSlot returns the slot of to_key if the call is a TRANSFER that leaves its slot.
+func (c *Call) GetPayeeSlot() (slot int, isCrossSlot bool) {
+	return c.transfer.toSlot, c.isCrossSlot()
+}
+
+// isCrossSlot reports whether the call is a TRANSFER that leaves its slot.
+func (c *Call) isCrossSlot() bool {
+	return c.spec.Flags&commandspec.FlagPayment != 0 && c.channelResult == nil && c.transfer.toSlot != c.slot
+}
+
+// VisitPayeeSlots visits the slot of each to_key of the call that is not in its own slot.
+func (c *Call) VisitPayeeSlots(visit func(slot int)) {
+	if c.isCrossSlot() {
+		visit(c.transfer.toSlot)
+	}
+	for _, command := range c.queued {
+		command.VisitPayeeSlots(visit)
+	}
+}
+
+func (c *Call) newEntry(kind channel.Kind) channel.Entry {
+	return channel.Entry{
+		Kind: kind, Amount: c.transfer.amount, Memo: c.transfer.memo,
+		Key: c.operands[paymentKeyIndex], From: c.operands[fromKeyIndex], To: c.operands[toKeyIndex],
+	}
+}
+
+// sendPayment debits a new payment whose to_key is on the shard destination.
+func (e *execution) sendPayment(call *Call, key paymentKeyState, destination int) error {
+	head, err := e.getOpenChannel(destination)
+	if err != nil {
+		return err
+	}
+	balance, status := int64(0), key.obstacle
+	if status == paymentOK {
+		if balance, status, err = e.checkDebit(call); err != nil {
+			return err
+		}
+	}
+	if status != paymentOK {
+		return e.declinePayment(call, key, status)
+	}
+	e.putInteger(call.operands[fromKeyIndex], balance-call.transfer.amount)
+	entry := call.newEntry(channel.KindCredit)
+	key.route = e.appendEntry(head, &entry)
+	e.putPayment(call, key, paymentSent)
+	e.writeTicket(e.newTicket(key.route, e.gtid))
+	return nil
+}
+
+// writeDuplicate answers a TRANSFER whose payment_key has been debited, and not refunded.
+func (e *execution) writeDuplicate(call *Call, key paymentKeyState) (err error) {
+	if !key.isPending && !call.isCrossSlot() {
+		e.writePaymentReply("duplicate", key.paidAt)
+		return nil
+	}
+	ticket := e.newTicket(key.route, key.paidAt)
+	ticket.Destination, ticket.isDuplicate, ticket.IsDecided = e.primary.GetSlotOwner(call.transfer.toSlot), true, !key.isPending
+	if ticket.Outcome.CreditToken = ticket.token; ticket.IsDecided && key.route.number != 0 {
+		ticket.Outcome.CreditToken, err = e.getCreditToken(ticket.Destination)
+	}
+	// The outcome of a group has the reply of its ATOMIC, and not that of one leg.
+	e.writeTicket(ticket)
+	e.hasTicket = e.hasTicket && ticket.Group == 0 && call.isCrossSlot()
+	return err
+}

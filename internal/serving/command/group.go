@@ -1,0 +1,232 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// A group is the debited legs of one ATOMIC, named by its sequence. It asks each destination for a promise.
+// A rejection refunds every leg. The last promise releases them, and they can then only be credited. A
+// promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
+//
+//	progress: prefixGroup, group (8 bytes) -> is released, then three lists of uvarints:
+//	          awaited promises and awaited credits (source, destination, number), credit tokens
+//	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
+//	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel delays the release
+
+type groupProgress struct {
+	isReleased        bool
+	promises, credits []paymentRoute
+	creditTokens      []gtid.Token
+}
+
+func newGroupKey(prefix byte, group uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, group)
+}
+
+func (e *execution) putGroup(group uint64, progress groupProgress) {
+	value := append(e.writeBuffer[:0], 0)
+	if progress.isReleased {
+		value[0] = 1
+	}
+	for _, routes := range [][]paymentRoute{progress.promises, progress.credits} {
+		value = appendUvarints(value, uint64(len(routes)))
+		for _, route := range routes {
+			value = appendRoute(value, route)
+		}
+	}
+	for _, token := range progress.creditTokens {
+		value = appendGTID(appendUvarints(value, uint64(token.Shard)), token.GTID)
+	}
+	e.putElement(newGroupKey(prefixGroup, group), value)
+}
+
+func (e *execution) readGroup(group uint64) (progress groupProgress, found bool, err error) {
+	encoded, found, err := e.reader.GetElement(newGroupKey(prefixGroup, group), nil)
+	if err != nil || !found {
+		return progress, false, err
+	}
+	input := decoder{remaining: encoded}
+	progress.isReleased = input.readUvarint() == 1
+	for _, routes := range []*[]paymentRoute{&progress.promises, &progress.credits} {
+		for count := input.readUvarint(); count > 0 && input.err == nil; count-- {
+			*routes = append(*routes, input.readRoute())
+		}
+	}
+	for len(input.remaining) > 0 {
+		progress.creditTokens = append(progress.creditTokens, gtid.Token{Shard: int(input.readUvarint()), GTID: input.readGTID()})
+	}
+	return progress, true, input.err
+}
+
+func (e *execution) startGroup(collector *legCollector) error {
+	var progress groupProgress
+	held, group := channel.Held{HeldLegCount: int64(len(collector.legs))}, collector.route.number
+	clear(collector.amountByPayee)
+	for index, leg := range collector.legs {
+		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index)), leg.Append(e.writeBuffer[:0]))
+		held.HeldTotal += uint64(leg.Amount)
+		if destination := e.primary.GetKeyOwner(leg.To); destination != e.primary.Shard {
+			head, err := e.getOutbound(destination)
+			if err != nil {
+				return err
+			}
+			collector.amountByPayee[string(leg.To)] += leg.Amount
+			leg.Kind, leg.Amount, leg.Memo = channel.KindPromise, collector.amountByPayee[string(leg.To)], nil
+			progress.promises = append(progress.promises, e.appendEntry(head, &leg))
+		}
+	}
+	e.putGroup(group, progress)
+	_, err := e.addHeld(held)
+	return err
+}
+
+// heldLeg is a copy of a leg's element.
+type heldLeg struct {
+	channel.Entry
+	elementKey []byte
+}
+
+func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
+	var decodeErr error
+	err = e.reader.IterateElements(newGroupKey(prefixLeg, group), newGroupKey(prefixLeg, group+1), false, func(key, value []byte) bool {
+		leg := heldLeg{elementKey: bytes.Clone(key)}
+		if leg.Decode(bytes.Clone(value)) == 0 {
+			decodeErr = errMalformedRecord
+		}
+		legs, e.reservedSize = append(legs, leg), e.reservedSize+len(value)
+		return decodeErr == nil
+	})
+	return legs, cmp.Or(err, decodeErr)
+}
+
+func (e *execution) deleteLegs(legs []heldLeg) error {
+	held := channel.Held{HeldLegCount: -int64(len(legs))}
+	for _, leg := range legs {
+		e.transaction.DeleteElement(leg.elementKey)
+		held.HeldTotal -= uint64(leg.Amount)
+	}
+	_, err := e.addHeld(held)
+	return err
+}
+
+// settleLeg applies the outcome of entry, a promise or a promised credit. Its group may be refunded already, or lost in a forced failover.
+func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status paymentStatus, creditedAt gtid.GTID, result *ChannelResult) error {
+	progress, _, err := e.readGroup(entry.Group)
+	awaited := &progress.promises
+	if entry.Kind == channel.KindPromisedCredit {
+		awaited = &progress.credits
+		progress.setCreditToken(gtid.Token{Shard: route.Destination, GTID: creditedAt})
+	}
+	index := slices.Index(*awaited, route)
+	if err != nil || index < 0 {
+		return err
+	}
+	if *awaited = slices.Delete(*awaited, index, index+1); status != paymentOK {
+		return e.refundGroup(entry.Group, Outcome{Reason: channel.Reason(status), RejectedKey: bytes.Clone(entry.Key)}, result)
+	}
+	return e.advanceGroup(entry.Group, progress, result)
+}
+
+func (p *groupProgress) setCreditToken(token gtid.Token) {
+	p.creditTokens = append(slices.DeleteFunc(p.creditTokens, func(other gtid.Token) bool { return other.Shard == token.Shard }), token)
+}
+
+func (e *execution) getGroupRoute(group uint64) paymentRoute {
+	return paymentRoute{channel.ID{Source: e.primary.Shard, Destination: e.primary.Shard}, group}
+}
+
+func (e *execution) refundGroup(group uint64, outcome Outcome, result *ChannelResult) error {
+	legs, err := e.listLegs(group)
+	for index := 0; index < len(legs) && err == nil; index++ {
+		status := paymentAborted
+		if bytes.Equal(legs[index].Key, outcome.RejectedKey) {
+			status = paymentStatus(outcome.Reason)
+		}
+		err = e.refundPayment(e.getGroupRoute(group), &legs[index].Entry, status)
+	}
+	e.finishGroup(group, outcome, result)
+	return cmp.Or(err, e.deleteLegs(legs))
+}
+
+func (e *execution) finishGroup(group uint64, outcome Outcome, result *ChannelResult) {
+	e.hasWritten = true
+	e.transaction.DeleteElement(newGroupKey(prefixGroup, group))
+	result.Finished = append(result.Finished, FinishedGroup{group, outcome})
+}
+
+// advanceGroup stores progress, after it has released the legs if it has every promise.
+func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) error {
+	if len(progress.promises) == 0 && !progress.isReleased {
+		if err := e.releaseLegs(group, &progress); err != nil {
+			return err
+		}
+		if !progress.isReleased {
+			e.putElement(newGroupKey(prefixWaitingGroup, group), nil)
+		}
+	}
+	if progress.isReleased && len(progress.credits) == 0 {
+		e.finishGroup(group, Outcome{CreditTokens: progress.creditTokens}, result)
+	} else {
+		e.putGroup(group, progress)
+	}
+	return nil
+}
+
+// releaseLegs does nothing while the channel of a leg is stopped: a lost release may have used its next numbers.
+func (e *execution) releaseLegs(group uint64, progress *groupProgress) error {
+	legs, err := e.listLegs(group)
+	heads := make([]*channel.Outbound, len(legs))
+	for index := 0; index < len(legs) && err == nil; index++ {
+		if destination := e.primary.GetKeyOwner(legs[index].To); destination != e.primary.Shard {
+			if heads[index], err = e.getOutbound(destination); err == nil && heads[index].Stop != "" {
+				return nil
+			}
+		}
+	}
+	for index := 0; index < len(legs) && err == nil; index++ {
+		if leg := &legs[index].Entry; heads[index] != nil {
+			progress.credits = append(progress.credits, e.appendEntry(heads[index], leg))
+		} else {
+			progress.setCreditToken(gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
+			err = cmp.Or(e.forceAmount(leg.To, leg.Amount), e.putStep(reservedCredit, e.getGroupRoute(group), leg, paymentOK))
+		}
+	}
+	progress.isReleased = true
+	return cmp.Or(err, e.deleteLegs(legs))
+}
+
+func (e *execution) retryReleases(result *ChannelResult) error {
+	keys, _, err := e.listNextElements(prefixWaitingGroup, &e.primary.waitingCursor)
+	for index := 0; index < len(keys) && err == nil && e.reservedSize < maxSettledSize; index++ {
+		group := binary.BigEndian.Uint64(keys[index][1:])
+		progress, found, readErr := e.readGroup(group)
+		if err = readErr; err == nil && found && !progress.isReleased {
+			if err = e.releaseLegs(group, &progress); err != nil || !progress.isReleased {
+				continue
+			}
+			err = e.advanceGroup(group, progress, result)
+		}
+		e.hasWritten = true
+		e.transaction.DeleteElement(keys[index])
+	}
+	return err
+}
+
+// takeHeldLeg restores the release of entry, at route, if its debit has survived in a group.
+func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHeld bool, err error) {
+	legs, err := e.listLegs(entry.Group)
+	index := slices.IndexFunc(legs, func(leg heldLeg) bool { return bytes.Equal(leg.Append(nil), entry.Append(nil)) })
+	if err != nil || index < 0 {
+		return false, err
+	}
+	progress, _, err := e.readGroup(entry.Group)
+	progress.credits = append(progress.credits, route)
+	e.putGroup(entry.Group, progress)
+	return true, cmp.Or(err, e.deleteLegs(legs[index:index+1]))
+}

@@ -1,0 +1,191 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/commandspec"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// An ATOMIC with a payment that leaves its slot debits all its legs before it credits any, wherever the
+// payees are. If it has several legs and some leave the shard, they become a group (group.go).
+
+// MaxCrossSlotLegCount is the number of payments of one ATOMIC that may leave its slot.
+const MaxCrossSlotLegCount = 16
+
+// maxGroupSize bounds the arguments of such a request, because a later transaction writes its legs again.
+const maxGroupSize = 2 << 20
+
+// checkCrossSlotLegs validates an ATOMIC, and sets hasCrossSlotLegs.
+func (c *Call) checkCrossSlotLegs() error {
+	commands := c.queued[c.conditionCount:]
+	if c.hasCrossSlotLegs = slices.ContainsFunc(commands, (*Call).isCrossSlot); !c.hasCrossSlotLegs {
+		return nil
+	}
+	if c.size > maxGroupSize {
+		return newReplyError("ERR request_size=%d exceeds the limit of %d bytes for an ATOMIC with a to_key in another slot", c.size, maxGroupSize)
+	}
+	crossSlotCount, paymentKeys := 0, map[string]bool{}
+	for index, command := range commands {
+		if command.isCrossSlot() {
+			crossSlotCount++
+		}
+		switch {
+		case crossSlotCount > MaxCrossSlotLegCount:
+			return newReplyError("ERR index=%d more than %d payments have a to_key in another slot", index, MaxCrossSlotLegCount)
+		case command.spec != transferSpec && command.flags&commandspec.FlagWrite != 0:
+			return newReplyError("ERR index=%d an ATOMIC with a to_key in another slot takes only conditions, reads and TRANSFER, because a refund could not undo '%s'",
+				index, command.spec.Name)
+		case command.spec != transferSpec:
+		case paymentKeys[string(command.operands[paymentKeyIndex])]:
+			return newReplyError("ERR index=%d repeats a payment_key, which an ATOMIC with a to_key in another slot may not", index)
+		default:
+			paymentKeys[string(command.operands[paymentKeyIndex])] = true
+		}
+	}
+	return nil
+}
+
+// legCollector holds the debited legs of the running ATOMIC.
+type legCollector struct {
+	legs []channel.Entry
+	// route is zero if all legs stay in the shard.
+	route paymentRoute
+	// amountByPayee sums the legs so far, up to math.MaxInt64.
+	amountByPayee map[string]int64
+}
+
+// checkLegChannels returns the number of the call's payments, and whether one leaves the shard. All their channels must be open.
+func (e *execution) checkLegChannels(call *Call) (legCount int, leavesShard bool, err error) {
+	for _, command := range call.queued {
+		if command.spec != transferSpec {
+			continue
+		}
+		legCount++
+		if destination := e.primary.GetSlotOwner(command.transfer.toSlot); destination != e.primary.Shard && err == nil {
+			leavesShard = true
+			_, err = e.getOpenChannel(destination)
+		}
+	}
+	return legCount, leavesShard, err
+}
+
+// runCrossSlotBody is runAtomicBody for a call that hasCrossSlotLegs. A lone leg needs no promise.
+func runCrossSlotBody(e *execution, call *Call) error {
+	legCount, leavesShard, err := e.checkLegChannels(call)
+	if err != nil {
+		return err
+	}
+	if legCount == 1 {
+		return runAtomicBody(e, call)
+	}
+	collector := &legCollector{amountByPayee: map[string]int64{}}
+	if leavesShard {
+		collector.route = e.getGroupRoute(uint64(e.gtid.Sequence))
+	}
+	e.collector = collector
+	err = runAtomicBody(e, call)
+	if e.collector = nil; err != nil {
+		return err
+	}
+	if leavesShard {
+		return e.startGroup(collector)
+	}
+	for _, leg := range collector.legs {
+		if err := e.forceAmount(leg.To, leg.Amount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// debitLeg is runTransfer for a new payment of an ATOMIC that has a collector.
+func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
+	leg, collector := call.newEntry(channel.KindPromisedCredit), e.collector
+	balance, status := int64(0), key.obstacle
+	if status == paymentOK {
+		balance, status, err = e.checkDebit(call)
+	}
+	earlierAmount := collector.amountByPayee[string(leg.To)]
+	if status == paymentOK && earlierAmount > math.MaxInt64-leg.Amount {
+		status = paymentOverflow
+	}
+	if err == nil && status == paymentOK && e.primary.GetSlotOwner(call.transfer.toSlot) == e.primary.Shard {
+		_, status, err = e.checkCredit(leg.To, earlierAmount+leg.Amount)
+	}
+	if err != nil {
+		return err
+	}
+	if status != paymentOK {
+		return e.declinePayment(call, key, status)
+	}
+	e.putInteger(leg.From, balance-leg.Amount)
+	if leg.Group, key.route = collector.route.number, collector.route; leg.Group != 0 {
+		status = paymentSent
+	}
+	collector.legs, collector.amountByPayee[string(leg.To)] = append(collector.legs, leg), earlierAmount+leg.Amount
+	e.putPayment(call, key, status)
+	e.writePaymentReply("ok", e.gtid)
+	return nil
+}
+
+// findRefundedLeg returns the error of an ATOMIC whose payments an earlier request has debited and had refunded, or nil.
+func (e *execution) findRefundedLeg(commands []*Call) error {
+	var abort error
+	for index, command := range commands {
+		if command.spec != transferSpec {
+			continue
+		}
+		state, err := e.findPayment(command)
+		decline, isDecline := errors.AsType[replyError](err)
+		switch {
+		case err != nil && !isDecline:
+			return err
+		case state.isRefunded && decline != paymentAborted.getReply():
+			return commandFailure{index, decline}.formatAbort()
+		case state.isRefunded && abort == nil:
+			abort = commandFailure{index, decline}.formatAbort()
+		}
+	}
+	return abort
+}
+
+// writeLegsReply answers an ATOMIC whose payments are all debited, with their present state. stored is its first reply.
+func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate bool) error {
+	commands := call.queued[call.conditionCount:]
+	reply := &atomicReply{stored: bytes.Clone(stored.reply)}
+	if err := e.findRefundedLeg(commands); err != nil {
+		return err
+	}
+	ticket, pendingRoutes := Ticket{token: e.newToken(stored.gtid), IsDecided: true}, map[paymentRoute]bool{}
+	var creditTokens []gtid.Token
+	for index, command := range commands {
+		if command.spec != transferSpec {
+			continue
+		}
+		state, err := e.findPayment(command)
+		if errors.Is(err, errPaymentExpired) {
+			return commandFailure{index, errPaymentExpired}.formatAbort() // Its refund may have expired with it.
+		} else if err != nil {
+			return err
+		}
+		destination := e.primary.GetSlotOwner(command.transfer.toSlot)
+		reply.legs = append(reply.legs, atomicLeg{index, destination, bytes.Clone(command.operands[paymentKeyIndex]), command.isCrossSlot()})
+		if state.isPending {
+			ticket, pendingRoutes[state.route] = e.newTicket(state.route, stored.gtid), true
+		} else if creditToken, err := e.getCreditToken(destination); err != nil {
+			return err
+		} else {
+			creditTokens = append(creditTokens, creditToken)
+		}
+	}
+	ticket.atomic, ticket.isDuplicate, ticket.Outcome.CreditTokens = reply, isDuplicate, creditTokens
+	e.writeTicket(ticket)
+	// Payments that separate requests have made have no common outcome to wait for.
+	e.hasTicket = len(pendingRoutes) == 1 && len(creditTokens) == 0 && (len(reply.legs) == 1 || ticket.Group != 0)
+	return nil
+}

@@ -1,0 +1,101 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// These calls give one end of a channel the entries that a forced failover or a restore has removed
+// from it. Each applies only what continues that end, so it is safe to repeat.
+
+// ErrBatchMismatch is the ChannelResult.Err of a batch that does not continue the entries of the end that it should repair.
+var ErrBatchMismatch = errors.New("the batch does not continue the channel")
+
+// NewReplayCall returns a call that repeats, on the destination, the outcomes of a batch of the source's
+// journal. It also lets any epoch of the source deliver again, for which batch may be empty.
+func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
+	call := newChannelCall("cascade.replay", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		head, err := readInbound(e.reader, id)
+		if err != nil {
+			return err
+		}
+		if rest := batch.SkipTo(head.Applied.Number); len(rest.Entries) > 0 && !rest.Previous.Matches(head.Applied) {
+			result.Err = fmt.Errorf("replay after number=%d of channel=%s: %w", head.Applied.Number, id, ErrBatchMismatch)
+			return nil
+		}
+		if err := e.applyEntries(&head, batch, true); err != nil {
+			return err
+		}
+		if len(batch.Entries) == 0 {
+			head.SourceEpoch = 0
+		}
+		e.putInbound(&head)
+		result.Receipt, err = e.newReceipt(channel.Header{ID: id, Settled: head.Applied.Number}, &head)
+		return err
+	})
+	call.mayWriteAnyKey = true
+	return call, batch.Entries.Check()
+}
+
+// NewRestoreCall returns a call that debits, on the source, the payments of a batch of the destination's
+// journal again, whatever the balances. Their next settlement refunds the rejected ones.
+func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
+	call := newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		head, err := e.getOutbound(id.Destination)
+		if err != nil {
+			return err
+		}
+		rest := batch.SkipTo(head.Sent.Number)
+		if head.ID != id || len(rest.Entries) > 0 && !rest.Previous.Matches(head.Sent) {
+			result.Err = fmt.Errorf("restore after number=%d of channel=%s: %w", head.Sent.Number, id, ErrBatchMismatch)
+			return nil
+		}
+		for entry := range rest.Entries.List() {
+			if err := e.restoreEntry(e.appendEntry(head, entry), entry, rest.Rejected.FindReason(head.Sent.Number) != 0, result); err != nil {
+				return err
+			}
+		}
+		// Without a head, ReadChannels would not list the entries.
+		e.putOutbound(head)
+		result.Heads = []channel.Outbound{*head}
+		return nil
+	})
+	call.mayWriteAnyKey = true
+	return call, batch.Entries.Check()
+}
+
+func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
+	if entry.Kind == channel.KindPromise {
+		return nil
+	}
+	if entry.Kind == channel.KindPromisedCredit {
+		if isHeld, err := e.takeHeldLeg(route, entry); isHeld || err != nil {
+			return err
+		}
+	}
+	if err := e.forceAmount(entry.From, -entry.Amount); err != nil {
+		return err
+	}
+	account, err := e.readValue(entry.From)
+	if balance, _ := resp.ParseInteger(account.payload); balance < 0 && !isRejected && !slices.Contains(result.Overdrafts, string(entry.From)) {
+		result.Overdrafts = append(result.Overdrafts, string(entry.From))
+	}
+	if err != nil {
+		return err
+	}
+	existing, err := e.readValue(entry.Key)
+	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
+	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
+		result.Unrecorded = append(result.Unrecorded, string(entry.Key))
+		return err
+	}
+	record := e.newPaymentRecord(paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}.append(nil, entry.Key), paymentSent)
+	record.route = route
+	e.putRecord(entry.Key, record, e.primary.RequiresTimedKeys && hasKeyTime)
+	return nil
+}

@@ -1,0 +1,74 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"example.com/cascade/internal/model/channel"
+)
+
+// Channels keep records under keys that no client can name. As records, they expire
+// with the payments, only once they are archived, and without a write for each.
+//
+//	journal batch: reservedPrefix, 'i' or 'o', route of its last entry, a UUIDv7 if it is timed
+//	refund:        reservedPrefix, 'r', route, payment_key -> paymentRecord with the decline
+//	local credit:  reservedPrefix, 'c', route, payment_key -> paymentRecord of a leg that stayed in the shard
+//	route:         channel, number (8 bytes)
+
+const (
+	reservedPrefix  = "\xff\x00cascade"
+	reservedKeySize = len(reservedPrefix) + 1 + channelIDSize + 8
+
+	reservedInbound  = 'i'
+	reservedOutbound = 'o'
+	reservedRefund   = 'r'
+	reservedCredit   = 'c'
+)
+
+// paymentRoute names the entry of a payment. For one of several legs, both shards are the source, and number is that of the group.
+type paymentRoute struct {
+	channel.ID
+	number uint64
+}
+
+func (r paymentRoute) isGroup() bool { return r.Source == r.Destination }
+
+// IsReservedKey reports whether key is that of a channel's record, which clients cannot see.
+func IsReservedKey(key []byte) bool {
+	return len(key) >= reservedKeySize && bytes.HasPrefix(key, []byte(reservedPrefix))
+}
+
+func newReservedKey(kind byte, route paymentRoute, suffix []byte) []byte {
+	key := append(append(make([]byte, 0, reservedKeySize+len(suffix)), reservedPrefix...), kind)
+	return append(binary.BigEndian.AppendUint64(appendChannelID(key, route.ID), route.number), suffix...)
+}
+
+// putStep records the refund or the local credit of entry. That record lasts at least as long as the payment's own.
+func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry, status paymentStatus) error {
+	payment, err := e.readValue(entry.Key)
+	if err != nil {
+		return err
+	}
+	terms := paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}
+	e.putRecord(newReservedKey(kind, route, entry.Key), e.newPaymentRecord(terms.append(nil, entry.Key), status), payment.encoding == kindTimedPayment)
+	return nil
+}
+
+// findOutcome returns the present status of the payment at key, whose record has the status paymentSent and route.
+func (e *execution) findOutcome(key []byte, route paymentRoute) (paymentStatus, error) {
+	if route.isGroup() {
+		if _, found, err := e.readGroup(route.number); err != nil || found {
+			return paymentSent, err
+		}
+	} else if head, err := readOutbound(e.reader, route.ID); err != nil || route.number > head.Settled.Number {
+		return paymentSent, err
+	} else if route.number > head.LastRefund {
+		return paymentOK, nil
+	}
+	refund, err := e.readValue(newReservedKey(reservedRefund, route, key))
+	if err != nil || refund.kind != kindPayment {
+		return paymentOK, err
+	}
+	record, err := decodePaymentRecord(refund)
+	return record.status, err
+}

@@ -1,0 +1,145 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/resp"
+)
+
+// Ticket stands for a reply of "pending", which the outcome replaces if that is known in time.
+type Ticket struct {
+	// The payment is the entry Number of the channel to Destination, or else the legs of Group.
+	Destination   int
+	Number, Group uint64
+	// ReplyStart and ReplyEnd delimit the reply in the buffer to which Execute has appended it.
+	ReplyStart, ReplyEnd int
+	// IsDecided says that Outcome is committed.
+	IsDecided bool
+	Outcome   Outcome
+
+	token gtid.Token
+	// isDuplicate says that an earlier request has made the debit.
+	isDuplicate bool
+	// atomic is nil for a lone TRANSFER.
+	atomic *atomicReply
+}
+
+// Outcome is what became of a payment, or of all legs of a group.
+type Outcome struct {
+	// Reason is 0 unless the amounts are refunded. RejectedKey is then the payment_key of the group's rejected leg.
+	Reason      channel.Reason
+	RejectedKey []byte
+	// CreditToken follows a lone payment's credit, and CreditTokens a group's, with one for each shard.
+	CreditToken  gtid.Token
+	CreditTokens []gtid.Token
+}
+
+// atomicReply is the reply of an ATOMIC with legs that leave its slot. It does not refer to the call.
+type atomicReply struct {
+	// stored is the array of the commands' replies, in which those legs are pending.
+	stored []byte
+	legs   []atomicLeg
+}
+
+type atomicLeg struct {
+	index, destination int
+	key                []byte
+	isCrossSlot        bool
+}
+
+func writeToken(reply *resp.Writer, token gtid.Token) {
+	var buffer [64]byte
+	reply.WriteBulk(token.Append(buffer[:0]))
+}
+
+func writeCreditedReply(reply *resp.Writer, status string, token, creditToken gtid.Token) {
+	reply.WriteArray(3)
+	reply.WriteBulkString(status)
+	writeToken(reply, token)
+	writeToken(reply, creditToken)
+}
+
+// HasDestination reports whether matches is true for the shard of some payee.
+func (t *Ticket) HasDestination(matches func(shard int) bool) bool {
+	if t.atomic == nil {
+		return matches(t.Destination)
+	}
+	return slices.ContainsFunc(t.atomic.legs, func(leg atomicLeg) bool { return matches(leg.destination) })
+}
+
+// WriteReply appends the reply for the ticket's present state.
+func (t *Ticket) WriteReply(reply *resp.Writer) {
+	status := "ok"
+	if t.isDuplicate {
+		status = "duplicate"
+	}
+	switch {
+	case t.IsDecided && t.Outcome.Reason != 0:
+		reply.WriteError(t.formatDecline().Error())
+	case t.atomic != nil:
+		t.writeAtomicReply(reply, status)
+	case t.IsDecided:
+		writeCreditedReply(reply, status, t.token, t.findCreditToken(t.Destination))
+	default:
+		reply.WriteArray(2)
+		reply.WriteBulkString("pending")
+		writeToken(reply, t.token)
+	}
+}
+
+func (t *Ticket) formatDecline() error {
+	decline := paymentStatus(t.Outcome.Reason).getReply()
+	if t.atomic == nil {
+		return decline
+	}
+	index := slices.IndexFunc(t.atomic.legs, func(leg atomicLeg) bool { return bytes.Equal(leg.key, t.Outcome.RejectedKey) })
+	return commandFailure{t.atomic.legs[max(index, 0)].index, decline}.formatAbort()
+}
+
+func (t *Ticket) findCreditToken(shard int) gtid.Token {
+	if index := slices.IndexFunc(t.Outcome.CreditTokens, func(token gtid.Token) bool { return token.Shard == shard }); index >= 0 {
+		return t.Outcome.CreditTokens[index]
+	}
+	return t.Outcome.CreditToken
+}
+
+func (t *Ticket) writeAtomicReply(reply *resp.Writer, status string) {
+	if !t.IsDecided {
+		status = "pending"
+	}
+	reply.WriteArray(3)
+	reply.WriteBulkString(status)
+	if writeToken(reply, t.token); !t.IsDecided || t.isDuplicate {
+		reply.WriteArray(0)
+		return
+	}
+	elements := resp.SplitArray(t.atomic.stored)
+	for _, leg := range t.atomic.legs {
+		if leg.isCrossSlot {
+			var credited resp.Writer
+			writeCreditedReply(&credited, "ok", t.token, t.findCreditToken(leg.destination))
+			elements[leg.index] = credited.Buffer
+		}
+	}
+	reply.WriteArray(len(elements))
+	for _, element := range elements {
+		reply.Buffer = append(reply.Buffer, element...)
+	}
+}
+
+// writeTicket replies with the state of ticket, which it offers to the caller of Execute unless that is decided.
+func (e *execution) writeTicket(ticket Ticket) {
+	ticket.WriteReply(e.reply)
+	e.ticket, e.hasTicket = ticket, !ticket.IsDecided
+}
+
+func (e *execution) newTicket(route paymentRoute, debitedAt gtid.GTID) Ticket {
+	ticket := Ticket{Destination: route.Destination, Number: route.number, token: e.newToken(debitedAt)}
+	if route.isGroup() {
+		ticket.Number, ticket.Group = 0, route.number
+	}
+	return ticket
+}

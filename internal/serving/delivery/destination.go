@@ -1,0 +1,218 @@
+package delivery
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
+)
+
+const (
+	// Streams to a destination's other voters stay open for standbyPeriod after its last payment.
+	standbyPeriod = time.Minute
+	// searchDelay is how long only the primary of the routes is asked while no payment waits.
+	searchDelay = 200 * time.Millisecond
+	// The delay before a stream is opened again doubles up to maxRedialDelay.
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 320 * time.Millisecond
+	dialTimeout    = 5 * time.Second
+	// routeCheckInterval is how soon the streams follow a change of the routes.
+	routeCheckInterval = 100 * time.Millisecond
+)
+
+// destination holds a term's streams to one shard. Service.mutex guards it.
+type destination struct {
+	id    channel.ID
+	links []*link
+	// primary is the link that has announced the highest epoch, or nil since lostAt.
+	primary *link
+	// These are uptimes. Streams to all voters are kept before standbyUntil.
+	lostAt, standbyUntil, checkAt, awaitedAt time.Duration
+}
+
+// link keeps a stream to one voter open.
+type link struct {
+	node topology.NodeSpec
+	stop context.CancelFunc
+	// queue and leaderEpoch are those of the present stream.
+	queue       messageQueue
+	leaderEpoch gtid.Epoch
+}
+
+func (t *term) getDestination(shardID int) *destination {
+	if t.destinations[shardID] == nil {
+		t.destinations[shardID] = &destination{id: channel.ID{Source: t.service.options.Shard, Destination: shardID}, lostAt: t.service.getUptime()}
+	}
+	return t.destinations[shardID]
+}
+
+// Send implements outbox.Effects.
+func (t *term) Send(delivery channel.Delivery) {
+	target := t.getDestination(delivery.Destination)
+	if len(delivery.Entries) > 0 {
+		now := t.service.getUptime()
+		if now >= target.standbyUntil {
+			target.checkAt = now
+		}
+		target.standbyUntil = now + standbyPeriod
+	}
+	if target.primary != nil {
+		delivery.Time = t.service.options.Clock.ReadHybrid().UnixNano()
+		target.primary.queue.add(&delivery)
+	}
+}
+
+func (t *term) maintainStreams(now time.Duration) {
+	hasUnconfirmed := false
+	for shardID, route := range t.service.options.GetRoutes().Shards {
+		if shardID == t.service.options.Shard {
+			continue
+		}
+		hasUnconfirmed = hasUnconfirmed || t.dispatcher.IsUnconfirmed(shardID)
+		if target := t.getDestination(shardID); now >= target.checkAt {
+			target.checkAt = now + routeCheckInterval
+			t.updateLinks(target, route, now)
+		}
+	}
+	t.service.hasUnconfirmed.Store(hasUnconfirmed)
+}
+
+func (t *term) updateLinks(target *destination, route topology.ShardRoute, now time.Duration) {
+	needsAll := now < target.standbyUntil || target.primary == nil && now-target.lostAt >= searchDelay
+	isNeeded := func(node topology.NodeSpec) bool {
+		return node.Role == shard.RoleVoter && (needsAll || node.ID == route.Primary || target.primary != nil && node.ID == target.primary.node.ID)
+	}
+	target.links = slices.DeleteFunc(target.links, func(l *link) bool {
+		node, _ := route.FindNode(l.node.ID)
+		isObsolete := !isNeeded(node) || node.AdminAddress != l.node.AdminAddress
+		if isObsolete {
+			l.stop()
+		}
+		return isObsolete
+	})
+	for _, node := range route.Nodes {
+		if isNeeded(node) && !slices.ContainsFunc(target.links, func(l *link) bool { return l.node.ID == node.ID }) {
+			ctx, stop := context.WithCancel(t.ctx)
+			added := &link{node: node, stop: stop}
+			target.links = append(target.links, added)
+			t.service.tasks.Go(func() { t.runLink(ctx, target, added) })
+		}
+	}
+}
+
+// setLeaderEpoch records what the stream of l has announced, and moves the deliveries to the newest primary.
+func (t *term) setLeaderEpoch(target *destination, l *link, queue messageQueue, epoch gtid.Epoch) {
+	hasChanged := l.leaderEpoch != epoch
+	l.queue, l.leaderEpoch = queue, epoch
+	previous := target.primary
+	target.primary = nil
+	for _, candidate := range target.links {
+		if candidate.leaderEpoch != 0 && (target.primary == nil || candidate.leaderEpoch > target.primary.leaderEpoch) {
+			target.primary = candidate
+		}
+	}
+	if target.primary == nil && previous != nil {
+		target.lostAt = t.service.getUptime()
+	} else if target.primary != previous || target.primary == l && hasChanged {
+		t.dispatcher.HandleReconnect(target.id.Destination)
+	}
+}
+
+func (t *term) runLink(ctx context.Context, target *destination, l *link) {
+	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+		startedAt := time.Now()
+		err := t.runStream(ctx, target, l)
+		t.update(func() { t.setLeaderEpoch(target, l, nil, 0) })
+		if time.Since(startedAt) > maxRedialDelay {
+			delay = minRedialDelay
+		}
+		if !wakeup.Sleep(ctx, delay) {
+			return
+		}
+		t.service.options.Logger.Debug("no stream for deliveries", "destination_node", l.node.ID, "error", err)
+	}
+}
+
+func (t *term) runStream(ctx context.Context, target *destination, l *link) error {
+	options := &t.service.options
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialing, cancelDialing := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDialing()
+	connection, err := options.Dial(dialing, l.node.AdminAddress)
+	if err != nil {
+		return err
+	}
+	queue := make(messageQueue, maxQueuedCount)
+	go writeMessages(ctx, connection, queue)
+	reader := &messageReader{input: bufio.NewReader(connection)}
+	server, err := t.service.upgradeConnection(connection, reader.input, target.id, l.node.AdminAddress)
+	for err == nil {
+		var received answer
+		if err = connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err == nil {
+			err = reader.read(&received)
+		}
+		// A receipt causes refunds, so it needs the same proof as a delivery.
+		if err == nil {
+			err = server.checkVoter(options.GetRoutes(), target.id.Destination)
+		}
+		switch receipt := received.Receipt; {
+		case err != nil:
+		case receipt == nil:
+			t.update(func() { t.setLeaderEpoch(target, l, queue, received.LeaderEpoch) })
+		case receipt.ID == target.id:
+			options.Clock.ObserveHybrid(time.Unix(0, receipt.Time))
+			t.update(func() { t.dispatcher.HandleReceipt(*receipt) })
+		}
+	}
+	return err
+}
+
+// upgradeConnection turns connection into a stream of the channel id, and returns the identity of its other end.
+func (s *Service) upgradeConnection(connection net.Conn, input *bufio.Reader, id channel.ID, address string) (peerIdentity, error) {
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, fmt.Sprintf("http://%s%s?source=%d&destination=%d", address, Path, id.Source, id.Destination), nil)
+	if err != nil {
+		return peerIdentity{}, err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
+	_ = connection.SetDeadline(time.Now().Add(dialTimeout)) // The write fails too.
+	response, err := network.WithClusterID(connectionTransport{connection, input}, s.options.ClusterID).RoundTrip(request)
+	if err != nil {
+		return peerIdentity{}, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		return peerIdentity{}, fmt.Errorf("status=%d: %s", response.StatusCode, text)
+	}
+	if secure, isSecure := connection.(*tls.Conn); isSecure {
+		return newPeerIdentity(new(secure.ConnectionState())), nil
+	}
+	return peerIdentity{}, nil
+}
+
+// connectionTransport makes one request on an open connection.
+type connectionTransport struct {
+	connection net.Conn
+	input      *bufio.Reader
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t connectionTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := request.Write(t.connection); err != nil {
+		return nil, err
+	}
+	return http.ReadResponse(t.input, request)
+}

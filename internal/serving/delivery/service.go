@@ -1,0 +1,235 @@
+// Package delivery connects a node to the channels between shards. While the node is the primary it
+// runs an outbox.Dispatcher, and on any voter it accepts the deliveries of other shards.
+//
+// A source keeps a stream to the admin port of its destination's primary, and while it has
+// payments for that shard, to its other voters too. The winner of an election announces
+// itself on its stream, so a failover waits for no handshake, timeout or store.
+package delivery
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/timeouts"
+	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/outbox"
+)
+
+// Options configures a Service.
+type Options struct {
+	ClusterID string
+	Shard     int
+	Executor  *executor.Executor
+	Clock     *shardclock.Clock
+	// GetRoutes returns nil until the routes are known.
+	GetRoutes func() *topology.Routes
+	// Dial connects to an admin address.
+	Dial   network.DialFunc
+	Logger *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	options   Options
+	ctx       context.Context
+	createdAt time.Time
+	tasks     sync.WaitGroup
+	// hasUnconfirmed is true if WaitUntilConfirmed may have to wait.
+	hasUnconfirmed atomic.Bool
+
+	mutex sync.Mutex
+	// term is nil unless the node leads, or has just done so.
+	term *term
+	// finished holds the OnDone of waiters, which run once the mutex is released.
+	finished  []func()
+	isStopped bool
+}
+
+// term is the dispatcher of one epoch with its streams, and implements outbox.Effects. Service.mutex guards it.
+type term struct {
+	service    *Service
+	epoch      gtid.Epoch
+	dispatcher *outbox.Dispatcher
+	ctx        context.Context
+	stop       context.CancelFunc
+	// ledAt is when the node was last seen to lead epoch.
+	ledAt        time.Duration
+	destinations map[int]*destination
+}
+
+// New returns a Service that lasts until ctx ends.
+func New(ctx context.Context, options Options) *Service {
+	return &Service{options: options, ctx: ctx, createdAt: time.Now()}
+}
+
+// Run starts a dispatcher for each epoch that the node leads, and returns once all has stopped.
+func (s *Service) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		progress := s.options.Executor.Progress()
+		s.update(func() { s.getTerm(progress.LeaderEpoch) })
+		s.waitForRoleChange(ctx, progress.LeaderEpoch)
+	}
+	s.update(func() {
+		s.isStopped = true
+		s.endTerm()
+	})
+	s.tasks.Wait()
+	return nil
+}
+
+// waitForRoleChange returns once the node no longer has leaderEpoch, or else after announceInterval.
+func (s *Service) waitForRoleChange(ctx context.Context, leaderEpoch gtid.Epoch) {
+	ctx, cancel := context.WithTimeout(ctx, announceInterval)
+	defer cancel()
+	s.options.Executor.WaitForRoleChange(ctx, leaderEpoch)
+}
+
+// update runs change under the mutex.
+func (s *Service) update(change func()) {
+	s.mutex.Lock()
+	change()
+	finished := s.finished
+	s.finished = nil
+	s.mutex.Unlock()
+	for _, onDone := range finished {
+		onDone()
+	}
+}
+
+func (s *Service) getUptime() time.Duration { return time.Since(s.createdAt) }
+
+func (s *Service) getShardCount() int {
+	if routes := s.options.GetRoutes(); routes != nil {
+		return len(routes.Shards)
+	}
+	return 0
+}
+
+// getTerm returns the term of epoch, which it starts if that is new, or nil.
+func (s *Service) getTerm(epoch gtid.Epoch) *term {
+	if s.term != nil && s.term.epoch == epoch {
+		return s.term
+	}
+	if epoch == 0 || s.isStopped || s.term != nil && s.term.epoch > epoch || s.getShardCount() <= 1 {
+		return nil
+	}
+	s.endTerm()
+	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}}
+	t.ctx, t.stop = context.WithCancel(s.ctx)
+	t.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: s.options.Shard, Epoch: epoch, GetShardCount: s.getShardCount, Effects: t})
+	s.term = t
+	s.tasks.Go(t.run)
+	return t
+}
+
+func (s *Service) endTerm() {
+	if s.term != nil {
+		s.term.stop()
+		s.term.dispatcher.Close()
+		s.term = nil
+		s.hasUnconfirmed.Store(false)
+	}
+}
+
+func (t *term) run() {
+	s, ticker := t.service, time.NewTicker(outbox.TickInterval)
+	defer ticker.Stop()
+	for {
+		isLeading := s.options.Executor.Progress().LeaderEpoch == t.epoch
+		t.update(func() {
+			now := s.getUptime()
+			if isLeading {
+				t.ledAt = now
+			} else if now-t.ledAt > timeouts.Default.CreditTimeout {
+				s.endTerm() // It has outlasted the waiters of its epoch.
+				return
+			}
+			t.dispatcher.Tick(now)
+			t.maintainStreams(now)
+		})
+		select {
+		case <-ticker.C:
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+// update is Service.update, unless the term has ended.
+func (t *term) update(change func()) {
+	t.service.update(func() {
+		if t.service.term == t {
+			change()
+		}
+	})
+}
+
+// Execute implements outbox.Effects.
+func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
+	t.service.tasks.Go(func() {
+		err := t.service.options.Executor.ExecuteCall(t.ctx, call)
+		t.update(func() { done(err == nil) })
+	})
+}
+
+// HandleEntries is the executor's Options.OnEntries.
+func (s *Service) HandleEntries(epoch gtid.Epoch, entries []channel.Queued) {
+	s.update(func() {
+		if t := s.getTerm(epoch); t != nil {
+			t.dispatcher.HandleEntries(entries)
+		}
+	})
+}
+
+// Await gives tickets the outcomes that are known within the credit timeout, and then calls onDone, which must not block.
+func (s *Service) Await(tickets []command.Ticket, onDone func()) {
+	finish := func() { s.finished = append(s.finished, onDone) }
+	s.update(func() {
+		if s.term == nil {
+			finish()
+		} else {
+			s.term.dispatcher.Await(&outbox.Waiter{Tickets: tickets, Timeout: timeouts.Default.CreditTimeout, OnDone: finish})
+		}
+	})
+}
+
+// MayOpenSoon reports whether a payment to shard would be refused now, because its channel waits for
+// a first receipt, and should wait for that. After one such wait has been in vain, it is false for a while.
+func (s *Service) MayOpenSoon(shard int) (mayOpen bool) {
+	if s.hasUnconfirmed.Load() {
+		s.update(func() { mayOpen = s.term != nil && s.term.mayOpenSoon(shard) })
+	}
+	return mayOpen
+}
+
+func (t *term) mayOpenSoon(shard int) bool {
+	const waitInterval = 30 * time.Second
+	if !t.dispatcher.IsUnconfirmed(shard) {
+		return false
+	}
+	target, now := t.getDestination(shard), t.service.getUptime()
+	if target.awaitedAt == 0 || now-target.awaitedAt > waitInterval {
+		target.awaitedAt = now
+	}
+	return now-target.awaitedAt < timeouts.Default.HoldTimeout
+}
+
+// ListStatuses returns nil unless the node is the primary.
+func (s *Service) ListStatuses() (statuses []channel.Status) {
+	epoch := s.options.Executor.Progress().LeaderEpoch
+	s.update(func() {
+		if s.term != nil && s.term.epoch == epoch {
+			statuses = s.term.dispatcher.ListStatuses()
+		}
+	})
+	return statuses
+}

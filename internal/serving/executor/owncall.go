@@ -1,0 +1,61 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/serving/command"
+)
+
+// ownBudget sets no limit, because the node bounds the calls that it makes itself.
+var ownBudget = memorybudget.NewBudget(math.MaxInt / 4)
+
+// NewOwnStream returns a stream for SubmitCall. Its calls execute in order, and none waits for a primary on another node.
+func NewOwnStream() *Stream { return &Stream{KnowsPeer: func(string) bool { return false }} }
+
+// SubmitCall queues a call that no client has sent. onComplete gets nil once it has committed. It may be
+// called before SubmitCall returns, and must not block. SubmitCall waits only if many keys are being read from the disk.
+func (e *Executor) SubmitCall(stream *Stream, call *command.Call, onComplete func(error)) {
+	group := &Group{Stream: stream}
+	group.Memory.Account = ownBudget.NewAccount()
+	group.OnComplete = func() {
+		group.Memory.Resize(0)
+		switch reply := group.Replies.Buffer; {
+		case len(group.Failures) > 0:
+			failure := group.Failures[0]
+			if failure.Reason == ReasonOtherPrimary {
+				stream.EndSuspension()
+			}
+			onComplete(cmp.Or(failure.Err, fmt.Errorf("shard=%d has not committed it: reason=%s", e.settings.Shard, cmp.Or(failure.Reason, "uncertain"))))
+		case len(reply) > 0 && reply[0] == '-':
+			onComplete(errors.New(string(reply[1:])))
+		default:
+			onComplete(nil)
+		}
+	}
+	if _, err := e.Add(group, call); err != nil {
+		onComplete(err)
+		return
+	}
+	if !e.TryPrefetch(group) {
+		e.WaitAndPrefetch(group)
+	}
+	stream.BeginBurst()
+	e.Submit(group)
+}
+
+// ExecuteCall is SubmitCall that waits for the result. After an error the call may still commit.
+func (e *Executor) ExecuteCall(ctx context.Context, call *command.Call) error {
+	results := make(chan error, 1)
+	e.SubmitCall(NewOwnStream(), call, func(err error) { results <- err })
+	select {
+	case err := <-results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

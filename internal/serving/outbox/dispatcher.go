@@ -1,0 +1,171 @@
+// Package outbox drives a primary's payments to other shards: it delivers the committed
+// entries of each channel, has their receipts settled, and tells waiting clients the outcomes.
+//
+// A Dispatcher has no I/O, clock or goroutine, so the simulator runs it. It decides what to send
+// and when to answer. What moves money is decided by the calls of package command, from stored state.
+package outbox
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
+)
+
+const (
+	// TickInterval is how often Tick should be called.
+	TickInterval = 10 * time.Millisecond
+	// surveyInterval is how soon the dispatcher finds entries that HandleEntries has not brought.
+	surveyInterval = time.Second
+)
+
+// Effects is what a Dispatcher can do. Neither method may block, or call the Dispatcher before it returns.
+type Effects interface {
+	// Execute runs call on this node's executor, and reports whether it is known to have committed.
+	Execute(call *command.Call, done func(isCommitted bool))
+	// Send passes delivery to the primary of its destination. It may lose, repeat or reorder deliveries.
+	Send(delivery channel.Delivery)
+}
+
+// Options configures a Dispatcher.
+type Options struct {
+	Shard int
+	// Epoch is the one that this node leads.
+	Epoch         gtid.Epoch
+	GetShardCount func() int
+	Effects       Effects
+}
+
+// Dispatcher serves one epoch of a primary. It is not safe for concurrent use. It may outlast the
+// epoch: its entries stay committed, so it can still deliver them, and answer its waiters.
+type Dispatcher struct {
+	options Options
+	now     time.Duration
+	// channels is indexed by destination. It has no sender for the shard itself.
+	channels   []*sender
+	lastSerial uint64
+
+	isSurveying, isRetrying, isClosed bool
+	surveyAt                          time.Duration
+
+	waiters    []*Waiter
+	groupWaits map[uint64][]wait
+}
+
+// NewDispatcher returns a Dispatcher that does nothing before its first Tick.
+func NewDispatcher(options Options) *Dispatcher {
+	return &Dispatcher{options: options, groupWaits: map[uint64][]wait{}}
+}
+
+// Tick advances the dispatcher's clock to now, which is from any fixed origin.
+func (d *Dispatcher) Tick(now time.Duration) {
+	d.now = now
+	d.expireWaiters()
+	if !d.isSurveying && now >= d.surveyAt {
+		d.survey()
+	}
+	for _, s := range d.channels {
+		if s != nil {
+			s.advance()
+		}
+	}
+}
+
+// HandleEntries takes committed entries, and keeps them.
+func (d *Dispatcher) HandleEntries(entries []channel.Queued) {
+	for _, entry := range entries {
+		d.getSender(entry.Destination).enqueue(entry)
+	}
+	for _, entry := range entries {
+		if s := d.channels[entry.Destination]; s.last == entry.Position.Number {
+			s.advance()
+		}
+	}
+}
+
+// HandleReceipt takes the answer to a delivery. It ignores one for another dispatcher.
+func (d *Dispatcher) HandleReceipt(receipt channel.Receipt) {
+	if receipt.SourceEpoch == d.options.Epoch && receipt.Source == d.options.Shard && receipt.Destination != d.options.Shard && receipt.Destination < len(d.channels) {
+		d.getSender(receipt.Destination).handleReceipt(receipt)
+	}
+}
+
+// HandleReconnect reports that deliveries to destination were lost, and that new ones can arrive.
+func (d *Dispatcher) HandleReconnect(destination int) {
+	s := d.getSender(destination)
+	if len(s.flights) > 0 || s.failureCount > 0 {
+		s.rewind(0)
+		s.advance()
+	}
+}
+
+// IsUnconfirmed reports whether the channel to destination is known to wait for its first receipt.
+func (d *Dispatcher) IsUnconfirmed(destination int) bool {
+	return destination != d.options.Shard && d.getSender(destination).head.Stop == channel.StopUnconfirmed
+}
+
+// ListStatuses returns the channels in order of destination.
+func (d *Dispatcher) ListStatuses() (statuses []channel.Status) {
+	for destination, s := range d.channels {
+		if s != nil && s.hasHead {
+			statuses = append(statuses, channel.Status{
+				Destination: destination, Stop: s.head.Stop, BacklogCount: s.last - s.delivered.Number, DelayMs: s.getDelay().Milliseconds(),
+			})
+		}
+	}
+	return statuses
+}
+
+// Close ends the waiters. The dispatcher has no further effect.
+func (d *Dispatcher) Close() {
+	d.isClosed = true
+	d.expireWaiters()
+}
+
+func (d *Dispatcher) getSender(destination int) *sender {
+	for len(d.channels) <= destination {
+		d.channels = append(d.channels, nil)
+	}
+	if d.channels[destination] == nil {
+		d.channels[destination] = &sender{dispatcher: d, id: channel.ID{Source: d.options.Shard, Destination: destination}}
+	}
+	return d.channels[destination]
+}
+
+// execute passes the result of call to done, or nil if it has not committed or has done nothing.
+func (d *Dispatcher) execute(call *command.Call, done func(*command.ChannelResult)) {
+	if d.isClosed {
+		return
+	}
+	d.options.Effects.Execute(call, func(isCommitted bool) {
+		result := call.GetChannelResult()
+		if !isCommitted || result.Err != nil {
+			done(nil)
+			return
+		}
+		for _, finished := range result.Finished {
+			d.finishGroup(finished)
+		}
+		done(result)
+	})
+}
+
+func (d *Dispatcher) survey() {
+	d.isSurveying = true
+	d.execute(command.NewSurveyCall(d.options.GetShardCount()), func(result *command.ChannelResult) {
+		if d.isSurveying, d.surveyAt = false, d.now+10*TickInterval; result == nil {
+			return
+		}
+		d.surveyAt = d.now + surveyInterval
+		for _, head := range result.Heads {
+			s := d.getSender(head.Destination)
+			s.updateHead(head)
+			s.advance()
+		}
+		if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0) && !d.isRetrying {
+			d.isRetrying = true
+			d.execute(command.NewRetryCall(), func(*command.ChannelResult) { d.isRetrying = false })
+		}
+	})
+}

@@ -1,0 +1,264 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/serving/command"
+)
+
+const (
+	// A channel has up to maxFlightCount unanswered deliveries, each of about maxDeliverySize bytes at most.
+	maxFlightCount  = 32
+	maxDeliverySize = 128 << 10
+	// maxQueueSize bounds a channel's entries in memory. Later ones are loaded from the outbox, loadSize bytes at a time.
+	maxQueueSize = 2 << 20
+	loadSize     = 256 << 10
+	// receiptTimeout is how long a channel waits for any receipt before it delivers again.
+	receiptTimeout = 2 * time.Second
+	// The delay after a failure doubles from TickInterval up to maxRetryDelay.
+	maxRetryDelay = 500 * time.Millisecond
+	// An empty delivery compares the ends of a channel that is stopped, or idle.
+	stoppedProbeInterval = 500 * time.Millisecond
+	idleProbeInterval    = 10 * time.Second
+	// settlementDelay lets one transaction settle many credits. No client waits for those.
+	settlementDelay = 50 * time.Millisecond
+)
+
+// sender drives the channel to one destination.
+type sender struct {
+	dispatcher *Dispatcher
+	id         channel.ID
+	// head is the newest committed one that a call has returned.
+	head    channel.Outbound
+	hasHead bool
+	// last is the highest committed number known.
+	last uint64
+
+	// delivered ends the entries that the destination has decided, and queue continues it without a gap.
+	delivered channel.Position
+	queue     []channel.Queued
+	// sentCount entries of queue are in flights.
+	sentCount int
+	flights   []flight
+	isLoading bool
+	// waitingSince is when delivered last advanced, or fell behind last.
+	waitingSince time.Duration
+
+	failureCount int
+	// Nothing is sent before retryAt. The flights are given up at timeoutAt.
+	retryAt, timeoutAt, probeAt time.Duration
+
+	// unsettled is the newest receipt, until a settlement has applied it.
+	unsettled  *channel.Receipt
+	settleAt   time.Duration
+	isSettling bool
+	// lastLeg is the highest number known of an entry that belongs to a group.
+	lastLeg uint64
+
+	// verified is a receipt whose entries up to verifiedNumber are known to be this channel's.
+	verified       channel.Receipt
+	verifiedNumber uint64
+	waits          []wait
+}
+
+// flight is an unanswered delivery that ends with the entry last.
+type flight struct{ serial, last uint64 }
+
+// getPosition returns the position after the first count entries of the queue.
+func (s *sender) getPosition(count int) channel.Position {
+	if count == 0 {
+		return s.delivered
+	}
+	return s.queue[count-1].Position
+}
+
+func (s *sender) getQueueSize() uint64 { return s.getPosition(len(s.queue)).Size - s.delivered.Size }
+
+func (s *sender) getDelay() time.Duration {
+	if s.last == s.delivered.Number {
+		return 0
+	}
+	return s.dispatcher.now - s.waitingSince
+}
+
+func (s *sender) raiseLast(number uint64) {
+	if s.last == s.delivered.Number {
+		s.waitingSince = s.dispatcher.now
+	}
+	s.last = max(s.last, number)
+}
+
+func (s *sender) enqueue(entry channel.Queued) {
+	if s.raiseLast(entry.Position.Number); entry.GetKind() != channel.KindCredit {
+		s.lastLeg = max(s.lastLeg, entry.Position.Number)
+	}
+	if s.hasHead && entry.Position.Number == s.getPosition(len(s.queue)).Number+1 && s.getQueueSize() < maxQueueSize {
+		s.queue = append(s.queue, entry)
+	}
+}
+
+func (s *sender) updateHead(head channel.Outbound) {
+	if !s.hasHead && head.Stop == "" && head.Sent == head.Settled {
+		s.probeAt = s.dispatcher.now + idleProbeInterval
+	}
+	if s.raiseLast(head.Sent.Number); s.hasHead && head.Settled.Number < s.head.Settled.Number {
+		return
+	}
+	if s.head, s.hasHead = head, true; head.Settled.Number > s.delivered.Number {
+		s.advanceDelivered(head.Settled)
+	}
+	s.resolveWaits()
+}
+
+func (s *sender) advanceDelivered(position channel.Position) {
+	count := int(min(position.Number-s.delivered.Number, uint64(len(s.queue))))
+	clear(s.queue[:count])
+	s.delivered, s.queue, s.sentCount, s.waitingSince = position, s.queue[count:], max(s.sentCount-count, 0), s.dispatcher.now
+}
+
+// rewind gives up the flights, and sends again after delay.
+func (s *sender) rewind(delay time.Duration) {
+	s.flights, s.sentCount = s.flights[:0], 0
+	s.retryAt, s.probeAt = s.dispatcher.now+delay, s.dispatcher.now
+}
+
+func (s *sender) recordFailure() {
+	s.rewind(min(TickInterval<<min(s.failureCount, 10), maxRetryDelay))
+	s.failureCount++
+}
+
+// advance starts whatever is due.
+func (s *sender) advance() {
+	now := s.dispatcher.now
+	if !s.hasHead || s.dispatcher.isClosed {
+		return
+	}
+	if len(s.flights) > 0 && now >= s.timeoutAt {
+		s.recordFailure()
+	}
+	if s.unsettled != nil && !s.isSettling && now >= s.settleAt {
+		s.settle()
+	}
+	if now < s.retryAt {
+		return
+	}
+	// While a channel fails, one delivery at a time finds out when it works again.
+	for s.head.Stop == "" && s.sentCount < len(s.queue) && len(s.flights) < maxFlightCount && (s.failureCount == 0 || len(s.flights) == 0) {
+		s.send(min(len(s.queue)-s.sentCount, channel.MaxDeliveryCount))
+	}
+	if len(s.flights) == 0 && now >= s.probeAt && !s.isSettling {
+		s.send(0)
+	}
+	if s.head.Stop == "" && !s.isLoading && s.getPosition(len(s.queue)).Number < s.last && s.getQueueSize() < maxQueueSize/2 {
+		s.load()
+	}
+}
+
+// send delivers up to maxCount entries after those in flight.
+func (s *sender) send(maxCount int) {
+	d, previous, count := s.dispatcher, s.getPosition(s.sentCount), 0
+	for count < maxCount && s.getPosition(s.sentCount+count).Size-previous.Size < maxDeliverySize {
+		count++
+	}
+	end := s.getPosition(s.sentCount + count)
+	entries := make(channel.Entries, 0, end.Size-previous.Size)
+	for _, entry := range s.queue[s.sentCount : s.sentCount+count] {
+		entries = append(entries, entry.Encoded...)
+	}
+	if len(s.flights) == 0 {
+		s.timeoutAt = d.now + receiptTimeout
+	}
+	if s.probeAt = d.now + idleProbeInterval; s.head.Stop != "" {
+		s.probeAt = d.now + stoppedProbeInterval
+	}
+	d.lastSerial++
+	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number}), s.sentCount+count
+	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
+	d.options.Effects.Send(channel.Delivery{Header: header, Previous: previous, Entries: entries})
+}
+
+func (s *sender) load() {
+	s.isLoading = true
+	s.dispatcher.execute(command.NewLoadCall(s.id.Destination, s.getPosition(len(s.queue)).Number, loadSize), func(result *command.ChannelResult) {
+		if s.isLoading = false; result == nil {
+			s.retryAt = max(s.retryAt, s.dispatcher.now+TickInterval)
+			return
+		}
+		s.updateHead(result.Heads[0])
+		for _, entry := range result.Entries {
+			s.enqueue(entry)
+		}
+		s.advance()
+	})
+}
+
+func (s *sender) handleReceipt(receipt channel.Receipt) {
+	index := slices.IndexFunc(s.flights, func(f flight) bool { return f.serial == receipt.Serial })
+	if index < 0 {
+		return
+	}
+	last, now := s.flights[index].last, s.dispatcher.now
+	s.flights, s.timeoutAt = slices.Delete(s.flights, 0, index+1), now+receiptTimeout
+	if receipt.Refusal != "" {
+		s.recordFailure()
+		return
+	}
+	count := receipt.Applied.Number - s.delivered.Number
+	isKnown := receipt.Applied.Number >= s.delivered.Number && count <= uint64(len(s.queue)) && receipt.Applied.Matches(s.getPosition(int(count)))
+	if isKnown && count > 0 {
+		s.advanceDelivered(s.getPosition(int(count)))
+	}
+	if s.verified, s.verifiedNumber = receipt, receipt.Applied.Number; !isKnown {
+		// Only a settlement can tell whether the destination is merely ahead of the queue.
+		s.delivered, s.queue, s.verifiedNumber = s.head.Settled, nil, 0
+	}
+	if isKnown && receipt.Applied.Number >= last {
+		s.failureCount = 0
+	} else {
+		s.recordFailure()
+	}
+	if s.unsettled == nil {
+		s.settleAt = now + settlementDelay
+	}
+	if !isKnown || receipt.IsFenced || s.head.Stop != "" || len(receipt.Rejected) > 0 || s.lastLeg > s.head.Settled.Number {
+		s.settleAt = now
+	}
+	s.unsettled = &receipt
+	s.resolveWaits()
+	s.advance()
+}
+
+func (s *sender) settle() {
+	receipt := s.unsettled
+	s.isSettling, s.unsettled = true, nil
+	s.dispatcher.execute(command.NewSettlementCall(*receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
+		if s.isSettling = false; result == nil {
+			s.retrySettlement(receipt, s.dispatcher.now+settlementDelay)
+			return
+		}
+		head := result.Heads[0]
+		if settled := min(head.Settled.Number, receipt.Applied.Number); head.Stop == "" && settled > s.verifiedNumber {
+			s.verified, s.verifiedNumber = *receipt, settled
+		}
+		if result.HasUnsettledLegs {
+			s.lastLeg = max(s.lastLeg, head.Settled.Number+1)
+		}
+		if head.Stop == "" && head.Settled.Number < receipt.Applied.Number && (result.HasUnsettledLegs || head.Settled.Number > s.head.Settled.Number) {
+			s.retrySettlement(receipt, s.dispatcher.now)
+		}
+		if head.Stop != "" {
+			s.rewind(stoppedProbeInterval)
+		}
+		s.updateHead(head)
+		s.advance()
+	})
+}
+
+// retrySettlement prefers a newer receipt, if one has arrived.
+func (s *sender) retrySettlement(receipt *channel.Receipt, at time.Duration) {
+	if s.settleAt = at; s.unsettled == nil {
+		s.unsettled = receipt
+	}
+}

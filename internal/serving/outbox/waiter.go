@@ -1,0 +1,123 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
+)
+
+// Waiter is replies that wait for the outcomes of their payments. It cannot be reused.
+type Waiter struct {
+	// Tickets belongs to the dispatcher until OnDone. It gets the outcomes.
+	Tickets []command.Ticket
+	// Timeout must be the same for all waiters.
+	Timeout time.Duration
+	// OnDone is called once, when every ticket is decided, at the timeout, or at Close. It must not call the dispatcher.
+	OnDone func()
+
+	deadline       time.Duration
+	undecidedCount int
+	isDone         bool
+}
+
+// wait is one undecided ticket.
+type wait struct {
+	waiter *Waiter
+	ticket *command.Ticket
+}
+
+func (w wait) isOver() bool { return w.waiter.isDone }
+
+func (w wait) decide(outcome command.Outcome) {
+	if w.isOver() {
+		return
+	}
+	w.ticket.IsDecided, w.ticket.Outcome = true, outcome
+	if w.waiter.undecidedCount--; w.waiter.undecidedCount == 0 {
+		w.waiter.finish()
+	}
+}
+
+func (w *Waiter) finish() {
+	if !w.isDone {
+		w.isDone = true
+		w.OnDone()
+	}
+}
+
+// Await takes tickets whose replies have committed. It does not wait for a channel that has already been
+// stuck for the timeout, because its payments would otherwise occupy the connections that others need.
+func (d *Dispatcher) Await(waiter *Waiter) {
+	waiter.deadline, waiter.undecidedCount = d.now+waiter.Timeout, 1
+	for index := range waiter.Tickets {
+		added := wait{waiter, &waiter.Tickets[index]}
+		if d.isClosed || added.ticket.HasDestination(func(shard int) bool {
+			return shard != d.options.Shard && d.getSender(shard).getDelay() > waiter.Timeout
+		}) {
+			continue
+		}
+		if waiter.undecidedCount++; added.ticket.Group != 0 {
+			d.groupWaits[added.ticket.Group] = append(d.groupWaits[added.ticket.Group], added)
+		} else if s := d.getSender(added.ticket.Destination); !s.resolveWait(added) {
+			s.waits = append(s.waits, added)
+		}
+	}
+	if waiter.undecidedCount--; waiter.undecidedCount == 0 {
+		waiter.finish()
+	} else {
+		d.waiters = append(d.waiters, waiter)
+	}
+}
+
+func (d *Dispatcher) expireWaiters() {
+	count, hasExpired := 0, false
+	for ; count < len(d.waiters) && (d.waiters[count].isDone || d.isClosed || d.now >= d.waiters[count].deadline); count++ {
+		if waiter := d.waiters[count]; !waiter.isDone {
+			for index := range waiter.Tickets {
+				d.dropGroupWaits(waiter.Tickets[index].Group, waiter)
+			}
+			hasExpired = true
+			waiter.finish()
+		}
+	}
+	d.waiters = slices.Delete(d.waiters, 0, count)
+	for _, s := range d.channels {
+		if hasExpired && s != nil {
+			s.waits = slices.DeleteFunc(s.waits, wait.isOver)
+		}
+	}
+}
+
+func (d *Dispatcher) dropGroupWaits(group uint64, waiter *Waiter) {
+	if d.groupWaits[group] = slices.DeleteFunc(d.groupWaits[group], func(w wait) bool { return w.waiter == waiter }); len(d.groupWaits[group]) == 0 {
+		delete(d.groupWaits, group)
+	}
+}
+
+func (d *Dispatcher) finishGroup(finished command.FinishedGroup) {
+	for _, w := range d.groupWaits[finished.Group] {
+		w.decide(finished.Outcome)
+	}
+	delete(d.groupWaits, finished.Group)
+}
+
+func (s *sender) resolveWaits() { s.waits = slices.DeleteFunc(s.waits, s.resolveWait) }
+
+// resolveWait reports whether w is over. A credit is final once the destination has committed it, and a rejection once the source has refunded it.
+func (s *sender) resolveWait(w wait) bool {
+	if w.isOver() {
+		return true
+	}
+	number := w.ticket.Number
+	if number <= s.verified.Settled || number > s.verifiedNumber {
+		return false
+	}
+	reason := s.verified.Rejected.FindReason(number)
+	if reason != 0 && number > s.head.Settled.Number {
+		return false
+	}
+	w.decide(command.Outcome{Reason: reason, CreditToken: gtid.Token{Shard: s.id.Destination, GTID: s.verified.CreditedAt}})
+	return true
+}

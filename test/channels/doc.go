@@ -1,0 +1,2 @@
+// Package channels tests payments between shards on clusters of real processes.
+package channels
