@@ -53,6 +53,10 @@ func (c *clients) sendRequests() {
 }
 
 func (c *clients) sendWrite(p *process) {
+	if p.server != nil {
+		p.server.sendProbe()
+		return
+	}
 	c.writeCount++
 	header := frame.Header{Kind: frame.KindTransactions, Epoch: p.progress.LeaderEpoch, Count: 1 + c.random.IntN(3), Time: p.getWallTime()}
 	if header.Epoch != 0 && p.replica.Propose(frame.Build(p.log.Last(), header, fmt.Append(nil, "write ", c.writeCount))) == nil {

@@ -55,19 +55,28 @@ var recoveryFaults = []fault{
 
 // RunOperations is Run for a shard whose operator changes its members and forces failovers, through a controller.
 func RunOperations(seed uint64, trace io.Writer) (Statistics, error) {
-	const spareCount = 2
 	random := newRandom(seed)
-	config := drawConfig(random)
-	config.voterCount, config.hasDistantZones, config.formatVersion = config.voterCount+spareCount, true, shard.MaxFormatVersion
-	s := newSimulation(config, random, trace)
-	s.startController(s.nodes[len(s.nodes)-spareCount:]...)
-	err := s.run(func() {
-		s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > 0 })
-		s.runFaults(slices.Concat(s.drawFaults(machineFaults), s.drawFaults(memberChanges), s.drawFaults(memberChanges), s.drawFaults(recoveryFaults)), 20*time.Second)
-		s.repairMachines()
-		s.controller.checkRecovery()
-	})
-	return s.statistics, err
+	s := newSimulation(drawConfig(random).addSpareVoters(), random, trace)
+	s.startControllerWithSpares()
+	return s.statistics, s.run(s.runOperationsScript)
+}
+
+const spareVoterCount = 2
+
+func (c config) addSpareVoters() config {
+	c.voterCount, c.hasDistantZones, c.formatVersion = c.voterCount+spareVoterCount, true, shard.MaxFormatVersion
+	return c
+}
+
+func (s *simulation) startControllerWithSpares() {
+	s.startController(s.nodes[len(s.nodes)-spareVoterCount:]...)
+}
+
+func (s *simulation) runOperationsScript() {
+	s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > 0 })
+	s.runFaults(slices.Concat(s.drawFaults(machineFaults), s.drawFaults(memberChanges), s.drawFaults(memberChanges), s.drawFaults(recoveryFaults)), 20*time.Second)
+	s.repairMachines()
+	s.controller.checkRecovery()
 }
 
 // startSpare starts a node outside the shard, if there is one, and returns it as a new member. A removed one keeps its disk.

@@ -57,6 +57,10 @@ func TestOperationSeeds(t *testing.T) {
 }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) Statistics {
+	return runSeedRange(t, run, *seedCount)
+}
+
+func runSeedRange(t *testing.T, run func(uint64, io.Writer) (Statistics, error), count uint64) Statistics {
 	var (
 		startedCount atomic.Uint64
 		group        sync.WaitGroup
@@ -79,7 +83,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) Sta
 	}
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
-			for index := startedCount.Add(1) - 1; index < *seedCount && runSeed(*firstSeed+index); {
+			for index := startedCount.Add(1) - 1; index < count && runSeed(*firstSeed+index); {
 				index = startedCount.Add(1) - 1
 			}
 		})

@@ -1,0 +1,113 @@
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/shard"
+)
+
+// cluster is several shards on one clock. Each node also runs the production executor and commands.
+type cluster struct {
+	*environment
+	shards []*simulation
+	// slots is replaced when a slot changes its owner.
+	slots             *hashslot.Map
+	requiresTimedKeys bool
+
+	links  shardLinks
+	payers payers
+	// scripts holds the coroutine of each shard's faults and checks that has not ended.
+	scripts []*script
+}
+
+// RunCluster is Run for two to four shards with payments. Each shard has the faults and checks of Run or RunOperations.
+// The product's serving code reads the time itself, so the caller must be in a bubble of testing/synctest.
+func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
+	c := newCluster(newEnvironment(newRandom(seed), trace))
+	allowsOperations := c.drawChance(0.4)
+	var scripts []func()
+	for range drawElement(c.random, 2, 2, 2, 3, 4) {
+		config := drawConfig(c.random)
+		config.relayCount, config.readerCount = min(config.relayCount, 1), min(config.readerCount, 1)
+		config.formatVersion = drawElement(c.random, shard.MaxFormatVersion, shard.MaxFormatVersion, shard.MaxFormatVersion-1)
+		if allowsOperations && c.drawChance(0.6) {
+			s := c.addShard(config.addSpareVoters())
+			s.startControllerWithSpares()
+			scripts = append(scripts, s.runOperationsScript)
+		} else {
+			scripts = append(scripts, c.addShard(config).runFaultScript)
+		}
+	}
+	err := c.run(func() {
+		for _, run := range scripts {
+			c.startScript(run)
+		}
+		c.links.startFaults()
+		c.payers.start()
+		c.runUntil(time.Hour, func() bool { return len(c.scripts) == 0 })
+		c.links.heal()
+		c.checkPayments()
+	})
+	return c.statistics, err
+}
+
+func newCluster(e *environment) *cluster {
+	time.Sleep(time.Until(startTime))
+	e.advanceClock = time.Sleep
+	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3)}
+	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c}
+	return c
+}
+
+// addShard returns a shard whose nodes have not started. It owns no slot until slots is replaced.
+func (c *cluster) addShard(config config) *simulation {
+	s := newShard(c.environment, config, newClusterShard(c, len(c.shards)))
+	maxClockOffset := drawMilliseconds(c.random, 0, 5, 2000, 20_000)
+	for _, n := range s.nodes {
+		n.clockOffset = c.drawDuration(-maxClockOffset, maxClockOffset)
+	}
+	c.shards = append(c.shards, s)
+	return s
+}
+
+// run gives each shard an even share of the slots, starts them, calls script, and returns the first violation.
+func (c *cluster) run(script func()) error {
+	c.slots = hashslot.NewEvenMap(len(c.shards))
+	defer func() {
+		for _, running := range c.scripts {
+			running.stop()
+		}
+		for _, s := range c.shards {
+			s.stopMachines()
+		}
+	}()
+	return c.catchViolation(func() {
+		for _, s := range c.shards {
+			s.startMachines()
+		}
+		script()
+	})
+}
+
+// findTag returns a hash tag whose slot belongs to the shard.
+func (c *cluster) findTag(shardIndex int) string {
+	for number := 0; ; number++ {
+		if tag := fmt.Sprintf("{%d}", number); c.slots.GetKeyOwner(tag) == shardIndex {
+			return tag
+		}
+	}
+}
+
+// drawReceiver returns the node to which a router sends a request for the shard: mostly one that acts as a primary, deposed or not.
+func (c *cluster) drawReceiver(shardIndex int) *node {
+	nodes := c.shards[shardIndex].nodes
+	primaries := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.process == nil || n.process.progress.LeaderEpoch == 0 })
+	if len(primaries) > 0 && c.drawChance(0.95) {
+		nodes = primaries
+	}
+	return drawElement(c.random, nodes...)
+}

@@ -1,0 +1,137 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// stringPrefix starts the stored value of a string, as docs/formats.md states.
+const stringPrefix = 1
+
+// ledger is the checker's own reading of the committed logs. It reads only the writes of balances: the
+// difference between two of them is an amount, which names the leg. No record or total of the product counts.
+type ledger struct {
+	*cluster
+	// movements is indexed like the legs of the payers.
+	movements []legMovements
+	balances  map[*account][]balance
+	// hasLostWrites says, by shard, whether a forced failover has removed a committed transaction.
+	hasLostWrites []bool
+}
+
+// legMovements holds the transactions that have changed a balance by one leg's amount.
+type legMovements struct{ debits, credits, refunds []transaction }
+
+// transaction is a committed one, in frame.
+type transaction struct {
+	shardIndex  int
+	id          gtid.GTID
+	frame       builtFrame
+	committedAt time.Duration
+}
+
+// balance is the value of an account from a transaction on.
+type balance struct {
+	transaction
+	value int64
+}
+
+// readLedger reads the present history of every shard.
+func (c *cluster) readLedger() *ledger {
+	l := &ledger{cluster: c, movements: make([]legMovements, len(c.payers.legs)), balances: map[*account][]balance{}}
+	accounts := map[string]*account{}
+	for _, a := range c.payers.accounts {
+		accounts[a.key] = a
+	}
+	for shardIndex, s := range c.shards {
+		l.hasLostWrites = append(l.hasLostWrites, s.hasLostWrites())
+		for _, position := range s.checker.history {
+			f := s.clusterShard.frames[position]
+			if f.Frame == nil || f.Kind() != frame.KindTransactions {
+				continue
+			}
+			current := transaction{shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.checker.commitTimes[position.Sequence]}
+			for writes := writeset.NewIterator(f.Payload()); writes.Next(); {
+				if written := accounts[string(writes.Key)]; written != nil {
+					l.readBalance(current, written, writes.Write)
+				} else if writes.Kind == writeset.EndTransaction {
+					current.id.Sequence++
+				}
+			}
+		}
+	}
+	return l
+}
+
+func (s *simulation) hasLostWrites() bool {
+	return slices.ContainsFunc(s.checker.branches, func(b *branch) bool {
+		return slices.ContainsFunc(b.history, func(position gtid.Position) bool {
+			f := s.clusterShard.frames[position].Frame
+			return f != nil && f.Kind() == frame.KindTransactions && !s.checker.contains(position)
+		})
+	})
+}
+
+func (l *ledger) readBalance(current transaction, written *account, write writeset.Write) {
+	value, err := strconv.ParseInt(string(write.Value[min(1, len(write.Value)):]), 10, 64)
+	if err != nil || write.Kind != writeset.Put || write.Value[0] != stringPrefix {
+		l.failf("ledger", "gtid=%s has a write of kind=%s with value=%q for account=%s", current.id, write.Kind, write.Value, written.key)
+	}
+	earlier := l.balances[written]
+	l.balances[written] = append(earlier, balance{current, value})
+	if len(earlier) == 0 {
+		if value != written.openingBalance {
+			l.failf("conservation", "gtid=%s creates account=%s with balance=%d, expected %d", current.id, written.key, value, written.openingBalance)
+		}
+		return
+	}
+	change := value - earlier[len(earlier)-1].value
+	index := max(change, -change) - firstAmount
+	if index >= 0 && index < int64(len(l.movements)) {
+		switch moved, movements := l.payers.legs[index], &l.movements[index]; {
+		case change < 0 && written == moved.from:
+			movements.debits = append(movements.debits, current)
+			return
+		case change > 0 && written == moved.to:
+			movements.credits = append(movements.credits, current)
+			return
+		case change > 0 && written == moved.from:
+			movements.refunds = append(movements.refunds, current)
+			return
+		}
+	}
+	l.failf("conservation", "gtid=%s changes account=%s by %d, which is the amount of none of its payments", current.id, written.key, change)
+}
+
+func (l *ledger) getMovements(moved *leg) legMovements { return l.movements[moved.amount-firstAmount] }
+
+// isAffectedByLoss reports whether a shard of p has lost committed writes.
+func (l *ledger) isAffectedByLoss(p *payment) bool {
+	return slices.ContainsFunc(p.legs, func(moved *leg) bool {
+		return l.hasLostWrites[l.slots.GetKeyOwner(moved.from.key)] || l.hasLostWrites[l.slots.GetKeyOwner(moved.to.key)]
+	})
+}
+
+// findLegInTransit returns a leg that has a debit without a credit or refund, or the reverse, or nil.
+func (l *ledger) findLegInTransit() *leg {
+	for index, m := range l.movements {
+		if len(m.debits) != len(m.credits)+len(m.refunds) {
+			return l.payers.legs[index]
+		}
+	}
+	return nil
+}
+
+func (m legMovements) String() string {
+	return fmt.Sprintf("debits=%v credits=%v refunds=%v", m.debits, m.credits, m.refunds)
+}
+
+func (t transaction) String() string {
+	return fmt.Sprintf("%d:%s@%s", t.shardIndex, t.id, t.committedAt)
+}

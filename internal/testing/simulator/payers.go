@@ -1,0 +1,182 @@
+package simulator
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+)
+
+const (
+	// maxPaymentCount bounds the cost of a seed. paymentDuration outlasts the faults of most.
+	maxPaymentCount = 400
+	paymentDuration = 20 * time.Second
+	// firstAmount is that of the first leg. Each later one pays 1 more, so an amount identifies its leg in any log.
+	firstAmount = 1000
+	// attemptTimeout is the longest that a client waits before its next attempt.
+	attemptTimeout = 1500 * time.Millisecond
+	// retryCount is the number of attempts after which a persistent client stops.
+	retryCount = 12
+)
+
+// payers are the clients of a cluster that open accounts and pay. They record each request and each reply.
+type payers struct {
+	*cluster
+	accounts []*account
+	payments []*payment
+	// legs is indexed by the amount minus firstAmount.
+	legs      []*leg
+	isStopped bool
+}
+
+// account is a key with a balance. A payee need not be opened in time, or at all.
+type account struct {
+	key, tag       string
+	openingBalance int64
+	isPayer        bool
+}
+
+// payment is a TRANSFER, or an ATOMIC of several. Every attempt has the same text.
+type payment struct {
+	text     string
+	isAtomic bool
+	legs     []*leg
+	replies  []reply
+}
+
+// leg is one TRANSFER.
+type leg struct {
+	key      string
+	from, to *account
+	amount   int64
+}
+
+func (l *leg) String() string {
+	return fmt.Sprintf("payment_key=%s from=%s to=%s amount=%d", l.key, l.from.key, l.to.key, l.amount)
+}
+
+// reply is what a node has answered to an attempt, whether or not it reached the client.
+type reply struct {
+	text               string
+	sentAt, answeredAt time.Duration
+}
+
+// isFinal reports whether the reply tells the client to stop retrying.
+func (r reply) isFinal() bool {
+	return !strings.HasPrefix(r.text, failurePrefix) && !strings.HasPrefix(r.text, "-UNCERTAIN") && !strings.HasPrefix(r.text, "[pending")
+}
+
+func (p *payers) start() {
+	for tagCount, number := 0, 0; tagCount < 2*len(p.shards); number++ {
+		if tag := fmt.Sprintf("{%d}", number); p.slots.GetKeyOwner(tag) == tagCount/2 {
+			p.addAccounts(tag)
+			tagCount++
+		}
+	}
+	interval := paymentDuration / time.Duration(drawElement(p.random, maxPaymentCount/8, maxPaymentCount/2, maxPaymentCount))
+	var pay func()
+	pay = func() {
+		if !p.isStopped && len(p.payments) < maxPaymentCount {
+			p.sendPayment(p.drawPayment(), drawElement(p.random, 1, retryCount, retryCount))
+			// Bursts put several payments into one frame and one delivery.
+			p.schedule(p.drawDuration(0, drawElement(p.random, time.Millisecond, 4*interval)), pay)
+		}
+	}
+	p.schedule(p.drawDuration(0, time.Second), pay)
+	if p.drawChance(0.5) {
+		p.expirePayments(drawMilliseconds(p.random, 50, 1000, 5000))
+	}
+}
+
+// addAccounts adds two payers, a payee that soon overflows, and one that is opened late or never.
+func (p *payers) addAccounts(tag string) {
+	addAccount := func(name string, balance int64, isPayer bool, delay time.Duration) {
+		added := &account{tag + name, tag, balance, isPayer}
+		p.accounts = append(p.accounts, added)
+		p.schedule(delay, func() {
+			p.sendWithRetries(added.key, fmt.Sprintf("SET %s %d NX", added.key, balance), math.MaxInt, func(reply) {})
+		})
+	}
+	addAccount("rich", 1000*firstAmount, true, 0)
+	addAccount("poor", 3*firstAmount, true, 0)
+	addAccount("full", math.MaxInt64-2*firstAmount-p.random.Int64N(2*firstAmount), false, 0)
+	addAccount("late", 0, false, p.drawDuration(0, 2*paymentDuration))
+}
+
+func (p *payers) drawAccount(isSuitable func(*account) bool) *account {
+	return drawElement(p.random, slices.DeleteFunc(slices.Clone(p.accounts), func(a *account) bool { return !isSuitable(a) })...)
+}
+
+func (p *payers) drawPayment() *payment {
+	drawn, tag := &payment{isAtomic: p.drawChance(0.25)}, drawElement(p.random, p.accounts...).tag
+	legCount, prefix := 1, ""
+	if drawn.isAtomic {
+		legCount, prefix = 1+p.random.IntN(3), " DO 5 "
+		drawn.text = fmt.Sprintf("ATOMIC %s %d request%d", tag, startTime.Add(p.now).UnixMilli(), len(p.payments))
+	}
+	for range legCount {
+		isLocal, needsPayer := true, p.drawChance(0.7)
+		added := &leg{key: tag + p.formatPaymentID(), amount: int64(firstAmount + len(p.legs))}
+		added.from = p.drawAccount(func(a *account) bool { return a.isPayer && a.tag == tag })
+		added.to = p.drawAccount(func(a *account) bool {
+			return a != added.from && (a.tag == tag) == isLocal && (a.isPayer || !needsPayer)
+		})
+		p.legs, drawn.legs = append(p.legs, added), append(drawn.legs, added)
+		drawn.text += fmt.Sprintf("%sTRANSFER %s %s %s %d", prefix, added.key, added.from.key, added.to.key, added.amount)
+	}
+	p.payments = append(p.payments, drawn)
+	return drawn
+}
+
+func (p *payers) formatPaymentID() string {
+	if !p.requiresTimedKeys {
+		return fmt.Sprint("payment", len(p.legs))
+	}
+	keyTime := startTime.Add(p.now).UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", keyTime>>16, keyTime&0xffff, len(p.legs))
+}
+
+func (p *payers) sendPayment(sent *payment, maxAttemptCount int) {
+	p.sendWithRetries(sent.legs[0].key, sent.text, maxAttemptCount, func(r reply) { sent.replies = append(sent.replies, r) })
+}
+
+// sendWithRetries sends text to the owner of key until a final reply arrives. It passes every reply to record.
+func (p *payers) sendWithRetries(key, text string, maxAttemptCount int, record func(reply)) {
+	isAnswered := false
+	var attempt func()
+	attempt = func() {
+		if maxAttemptCount--; isAnswered || maxAttemptCount < 0 {
+			return
+		}
+		sentAt, owner := p.now, p.slots.GetKeyOwner(key)
+		p.links.transmitToShard(clientSide, owner, func(s *server) {
+			s.submitRequest(text, func(replyText string) {
+				answer := reply{replyText, sentAt, p.now}
+				s.tracef(s.id, "  request %q: %s", text, replyText)
+				record(answer)
+				p.links.transmit(owner, clientSide, func() { isAnswered = isAnswered || answer.isFinal() })
+			})
+		})
+		p.schedule(p.drawSkewedDuration(attemptTimeout)+attemptTimeout/8, attempt)
+	}
+	attempt()
+}
+
+// expirePayments asks the primaries to expire the payments that are older than retention, as a node does.
+func (p *payers) expirePayments(retention time.Duration) {
+	if p.isStopped {
+		return
+	}
+	horizon := p.now - retention
+	p.links.transmitToShard(clientSide, p.random.IntN(len(p.shards)), func(s *server) {
+		commitTimes := s.checker.findBranch(s.progress.LeaderEpoch).commitTimes
+		count, _ := slices.BinarySearch(commitTimes, horizon)
+		sequence := min(gtid.Sequence(max(count-1, 0)), s.storage.getApplied())
+		s.executor.AdvanceHorizons(writeset.Horizons{Sequence: sequence, Time: writeset.KeyTime(startTime.Add(horizon).UnixMilli())}, math.MaxInt64)
+	})
+	p.schedule(p.drawDuration(0, time.Second), func() { p.expirePayments(retention) })
+}

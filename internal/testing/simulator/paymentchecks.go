@@ -1,0 +1,183 @@
+package simulator
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// settlementTimeout is how long after the last fault a payment may stay in transit.
+const settlementTimeout = 30 * time.Second
+
+// finalErrorPattern matches the refusals of a node whose clock is far behind, and of a shard that awaits its upgrade.
+var finalErrorPattern = regexp.MustCompile(`in the future|after server_time_ms|needs format_version`)
+
+// checkPayments follows the faults. It stops the payers, waits for the cluster to finish their
+// payments by itself, and then repeats every request and compares all replies with the ledger.
+func (c *cluster) checkPayments() {
+	c.payers.isStopped = true
+	// The last retries, and the duplicates of messages, are still on their way.
+	c.runFor(maxMessageDelay)
+	if c.readLedger().checkHistory(math.MaxInt64); !c.waitForWrites() {
+		c.statistics["blocked_cluster"]++
+		return
+	}
+	c.waitForSettlement()
+	settledAt := c.now
+	for _, p := range c.payers.payments {
+		c.schedule(c.drawDuration(0, 100*time.Millisecond), func() { c.payers.sendPayment(p, math.MaxInt) })
+	}
+	isUnanswered := func(p *payment) bool {
+		return !slices.ContainsFunc(p.replies, func(r reply) bool { return r.sentAt >= settledAt && r.isFinal() })
+	}
+	if !c.runUntil(settlementTimeout, func() bool { return !slices.ContainsFunc(c.payers.payments, isUnanswered) }) {
+		p := c.payers.payments[slices.IndexFunc(c.payers.payments, isUnanswered)]
+		c.failf("settlement", "request=%q has no final reply within timeout=%s: %v", p.text, settlementTimeout, p.replies[max(len(p.replies)-3, 0):])
+	}
+	c.waitForSettlement()
+	l := c.readLedger()
+	l.checkHistory(settledAt)
+	l.countOutcomes()
+}
+
+// waitForWrites reports whether every shard accepts writes. The checks of each shard have shown why one need not.
+func (c *cluster) waitForWrites() bool {
+	startedAt := c.now
+	return c.runUntil(resumeTimeout, func() bool {
+		return !slices.ContainsFunc(c.shards, func(s *simulation) bool { return s.clients.lastWriteSentAt <= startedAt })
+	})
+}
+
+func (c *cluster) waitForSettlement() {
+	for deadline := c.now + settlementTimeout; ; c.runFor(time.Second) {
+		l := c.readLedger()
+		if moved := l.findLegInTransit(); moved == nil {
+			return
+		} else if m := l.getMovements(moved); c.now >= deadline {
+			c.failf("settlement", "%s has debit_count=%d credit_count=%d refund_count=%d after timeout=%s",
+				moved, len(m.debits), len(m.credits), len(m.refunds), settlementTimeout)
+		}
+	}
+}
+
+// checkHistory checks what must hold at all times. Where a forced failover has lost writes, it
+// checks only the replies to the attempts from repairedAt on.
+func (l *ledger) checkHistory(repairedAt time.Duration) {
+	for _, p := range l.payers.payments {
+		isAffected := l.isAffectedByLoss(p)
+		for _, moved := range p.legs {
+			if l.checkCounts(moved); !isAffected {
+				l.checkOrder(moved)
+			}
+		}
+		if !isAffected {
+			l.checkAllOrNothing(p)
+		}
+		for _, r := range p.replies {
+			if !isAffected || r.sentAt >= repairedAt {
+				l.checkReply(p, r)
+			}
+		}
+	}
+	for _, a := range l.payers.accounts {
+		if !l.hasLostWrites[l.slots.GetKeyOwner(a.key)] && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < 0 }) {
+			l.failf("overdraft", "account=%s has had a negative balance", a.key)
+		}
+	}
+}
+
+func (l *ledger) checkCounts(moved *leg) {
+	if m := l.getMovements(moved); len(m.debits) > 1 || len(m.credits) > 1 || len(m.refunds) > 1 || len(m.credits) > 0 && len(m.refunds) > 0 {
+		l.failf("exactly-once", "%s has debit_count=%d credit_count=%d refund_count=%d", moved, len(m.debits), len(m.credits), len(m.refunds))
+	}
+}
+
+// checkOrder checks that the debit precedes the credit or refund. Each causally consistent cut then conserves money.
+func (l *ledger) checkOrder(moved *leg) {
+	m := l.getMovements(moved)
+	for _, effect := range slices.Concat(m.credits, m.refunds) {
+		if len(m.debits) == 0 || !m.debits[0].precedes(effect) {
+			l.failf("conservation", "%s is paid at gtid=%s of shard=%d before any debit has committed", moved, effect.id, effect.shardIndex)
+		}
+	}
+}
+
+// precedes reports whether each cut that is closed under causality and has later also has t.
+func (t transaction) precedes(later transaction) bool {
+	if t.shardIndex == later.shardIndex {
+		return t.id.Sequence <= later.id.Sequence
+	}
+	return t.committedAt <= later.frame.builtAt
+}
+
+// checkAllOrNothing checks that one transaction debits all legs, and that none is refunded if another is credited.
+func (l *ledger) checkAllOrNothing(p *payment) {
+	first := l.getMovements(p.legs[0])
+	var creditCount, refundCount int
+	for _, moved := range p.legs {
+		m := l.getMovements(moved)
+		if !slices.EqualFunc(m.debits, first.debits, func(a, b transaction) bool { return a.id == b.id }) {
+			l.failf("all-or-nothing", "no single transaction has every debit of request=%q", p.text)
+		}
+		creditCount, refundCount = creditCount+len(m.credits), refundCount+len(m.refunds)
+	}
+	if creditCount > 0 && refundCount > 0 {
+		l.failf("all-or-nothing", "request=%q has credit_count=%d and refund_count=%d", p.text, creditCount, refundCount)
+	}
+}
+
+// checkReply checks that a reply was true when it was sent, and has stayed true.
+func (l *ledger) checkReply(p *payment, r reply) {
+	words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(r.text))
+	hasCommitted := func(transactions []transaction) bool {
+		return len(transactions) > 0 && transactions[0].committedAt <= r.answeredAt
+	}
+	for _, moved := range p.legs {
+		m, isTrue := l.getMovements(moved), false
+		switch words[0] {
+		case "ok", "duplicate":
+			isTrue = hasCommitted(m.debits) && hasCommitted(m.credits) && isCovered(m.debits[0], words[1:2]) && isCovered(m.credits[0], words[1:]) ||
+				p.isAtomic && words[0] == "duplicate" && hasCommitted(m.debits) && hasCommitted(m.credits)
+		case "pending":
+			isTrue = hasCommitted(m.debits) && isCovered(m.debits[0], words[1:2])
+		case "-INSUFFICIENT", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED":
+			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds)) || strings.Contains(r.text, "EXPIRED")
+		case "-EXPIRED", "-FAILURE", "-UNCERTAIN":
+			isTrue = true
+		case "-ERR":
+			isTrue = len(m.debits) == 0 && finalErrorPattern.MatchString(r.text)
+		}
+		if !isTrue {
+			l.failf("reply", "request=%q got reply=%q at time=%s, but %s has %s", p.text, r.text, r.answeredAt, moved, m)
+		}
+	}
+}
+
+// isCovered reports whether a read after one of tokens would see t.
+func isCovered(t transaction, tokens []string) bool {
+	return slices.ContainsFunc(tokens, func(text string) bool {
+		token, err := gtid.ParseToken(text)
+		return err == nil && token.Shard == t.shardIndex && token.Compare(t.id) >= 0
+	})
+}
+
+func (l *ledger) countOutcomes() {
+	for _, p := range l.payers.payments {
+		for _, r := range p.replies {
+			word, _, _ := strings.Cut(strings.ToLower(r.text[1:]), " ")
+			l.statistics["reply_"+word]++
+		}
+	}
+	for _, m := range l.movements {
+		l.statistics["refunded_leg"] += len(m.refunds)
+		if len(m.credits) > 0 && m.credits[0].shardIndex != m.debits[0].shardIndex {
+			l.statistics["credited_leg_between_shards"]++
+		} else {
+			l.statistics["credited_leg_within_shard"] += len(m.credits)
+		}
+	}
+}
