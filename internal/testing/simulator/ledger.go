@@ -56,7 +56,7 @@ func (c *cluster) readLedger() *ledger {
 			if f.Frame == nil || f.Kind() != frame.KindTransactions {
 				continue
 			}
-			current := transaction{shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.checker.commitTimes[position.Sequence]}
+			current := transaction{shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.findCommitTime(position)}
 			for writes := writeset.NewIterator(f.Payload()); writes.Next(); {
 				if written := accounts[string(writes.Key)]; written != nil {
 					l.readBalance(current, written, writes.Write)
@@ -67,6 +67,12 @@ func (c *cluster) readLedger() *ledger {
 		}
 	}
 	return l
+}
+
+// findCommitTime returns the first time, since the branch of a recovery may commit a frame again.
+func (s *simulation) findCommitTime(position gtid.Position) time.Duration {
+	index := slices.IndexFunc(s.checker.branches, func(b *branch) bool { return b.contains(position) })
+	return s.checker.branches[index].commitTimes[position.Sequence]
 }
 
 func (s *simulation) hasLostWrites() bool {
