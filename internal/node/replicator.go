@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -12,12 +10,12 @@ import (
 // Propose implements executor.Replicator.
 func (r *ReplicaRuntime) Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error {
 	r.host.startShardClock(r.engine, true) // The time of a new record must not start it.
-	return r.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count, Time: r.host.shardClock.Now().Latest}, first, payload)
+	return r.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count}, first, payload)
 }
 
 // ProposeChecksum implements executor.Replicator.
 func (r *ReplicaRuntime) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error {
-	return r.propose(frame.Header{Kind: frame.KindChecksum, Epoch: epoch, Count: 1, Time: time.Now()}, first, nil)
+	return r.propose(frame.Header{Kind: frame.KindChecksum, Epoch: epoch, Count: 1}, first, nil)
 }
 
 // ProposeControlFrame implements executor.Replicator.
@@ -31,6 +29,7 @@ func (r *ReplicaRuntime) propose(header frame.Header, first gtid.Sequence, paylo
 	err := shard.ErrNotPrimary
 	// Copying and hashing megabytes within a step would delay heartbeats.
 	if last := r.log.Last(); last.Sequence+1 == first && last.Epoch == header.Epoch {
+		header.Time = r.host.shardClock.ReadHybrid()
 		proposed := frame.Build(last, header, payload)
 		r.step(func(replica *protocol.Replica) { err = replica.Propose(proposed) })
 	}

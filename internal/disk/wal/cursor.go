@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,6 +48,19 @@ func (l *Log) NewCursorNear(after gtid.Sequence) (*Cursor, error) {
 		return nil, fmt.Errorf("open cursor after sequence=%d: %w", after, err)
 	}
 	return cursor, nil
+}
+
+// ReadFrameTime returns the time of the frame that ends at position, or zero if the log cannot show it.
+func (l *Log) ReadFrameTime(position gtid.Position) time.Time {
+	cursor, err := l.NewCursorNear(max(position.Sequence, 1) - 1)
+	if err != nil {
+		return time.Time{}
+	}
+	defer cursor.Close()
+	if frames, err := cursor.Next(position.Sequence, 1); err == nil && len(frames) > 0 && frames[0].Position() == position {
+		return frames[0].Time().UTC()
+	}
+	return time.Time{}
 }
 
 // Position returns the end of the last frame returned, or of the frame before

@@ -20,12 +20,13 @@ func (c *Clock) ReadHybrid() time.Time {
 }
 
 // ObserveHybrid takes the time of a frame or a message that later frames of this node may depend on.
+// Those get a strictly later time, because a restore to a GTID may leave out the rest of that GTID's frame.
 func (c *Clock) ObserveHybrid(observed time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
 	latest := c.getLatest()
-	if observed.Sub(latest) <= MaxHybridLead && (observed.After(c.hybrid) || c.hybrid.Sub(latest) > MaxHybridLead) {
-		c.hybrid = observed.Round(0)
+	if observed.Sub(latest) < MaxHybridLead && (!observed.Before(c.hybrid) || c.hybrid.Sub(latest) > MaxHybridLead) {
+		c.hybrid = observed.Round(0).Add(time.Nanosecond)
 	}
 }

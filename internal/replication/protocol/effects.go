@@ -27,9 +27,10 @@ type Log interface {
 	GetVerifiedCommit() gtid.GTID
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
 	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
-	// Only these may read the disk. A Replica calls them only to find its seal or its fork point, while it follows no leader.
+	// Only these may read the disk. A Replica calls them only to find its seal or its fork point, or to start an epoch, while it follows no leader.
 	Contains(gtid.Position) (bool, error)
 	FindPosition(gtid.Sequence) (gtid.Position, error)
+	ReadFrameTime(gtid.Position) time.Time
 }
 
 // Effects carries out a Replica's decisions. No method may block or call back

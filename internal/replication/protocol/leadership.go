@@ -85,6 +85,9 @@ func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.elector.IsTran
 // startEpoch appends the first frame of the promised epoch (F5).
 func (r *Replica) startEpoch(first durability.Membership) {
 	epoch := r.state.PromisedEpoch
+	if clock := r.options.ShardClock; clock != nil {
+		clock.ObserveHybrid(r.log.ReadFrameTime(r.log.Last()))
+	}
 	r.appendMembership(first)
 	r.leadership = &leadership{
 		epoch: epoch, epochStart: r.log.Last().Sequence,
@@ -97,6 +100,9 @@ func (r *Replica) startEpoch(first durability.Membership) {
 
 func (r *Replica) appendMembership(membership durability.Membership) {
 	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.clock.lastTick.WallTime}
+	if clock := r.options.ShardClock; clock != nil {
+		header.Time = clock.ReadHybrid()
+	}
 	r.appendFrame(frame.Build(r.log.Last(), header, membership.Encode(r.options.Identity)))
 }
 

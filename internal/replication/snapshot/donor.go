@@ -223,22 +223,9 @@ func (d *Donor) exportStorage(id string) (manifest Manifest, err error) {
 		return Manifest{}, err
 	}
 	manifest.SessionID, manifest.Time = id, time.Now().UTC()
-	manifest.LastFrameTime = d.readFrameTime(manifest.Checkpoint.Position())
+	manifest.LastFrameTime = d.options.Log.ReadFrameTime(manifest.Checkpoint.Position())
 	manifest.Files, err = listFiles(d.options.FS, d.getPath(id, ""), "")
 	return manifest, err
-}
-
-// readFrameTime returns the time of the frame that ends at position, or zero if the log cannot show it.
-func (d *Donor) readFrameTime(position gtid.Position) time.Time {
-	cursor, err := d.options.Log.NewCursorNear(max(position.Sequence, 1) - 1)
-	if err != nil {
-		return time.Time{}
-	}
-	defer cursor.Close()
-	if frames, err := cursor.Next(position.Sequence, 1); err == nil && len(frames) > 0 && frames[0].Position() == position {
-		return frames[0].Time().UTC()
-	}
-	return time.Time{}
 }
 
 // listFiles returns the files in the tree at subdirectory, named relative to root.

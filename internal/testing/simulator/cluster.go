@@ -18,6 +18,9 @@ type cluster struct {
 	slots             *hashslot.Map
 	requiresTimedKeys bool
 
+	// minClockOffset and maxClockOffset are the extremes of any node so far.
+	minClockOffset, maxClockOffset time.Duration
+
 	links  shardLinks
 	payers payers
 	// scripts holds the coroutine of each shard's faults and checks that has not ended.

@@ -83,6 +83,7 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 			}
 		}
 	}
+	l.checkFrameTimes()
 	for _, a := range l.payers.accounts {
 		if !l.hasLostWrites[l.slots.GetKeyOwner(a.key)] && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < 0 }) {
 			l.failf("overdraft", "account=%s has had a negative balance", a.key)
@@ -102,6 +103,9 @@ func (l *ledger) checkOrder(moved *leg) {
 	for _, effect := range slices.Concat(m.credits, m.refunds) {
 		if len(m.debits) == 0 || !m.debits[0].precedes(effect) {
 			l.failf("conservation", "%s is paid at gtid=%s of shard=%d before any debit has committed", moved, effect.id, effect.shardIndex)
+		}
+		if debit := m.debits[0]; l.hasBoundedClocks() && debit.shardIndex != effect.shardIndex && !debit.frame.Time().Before(effect.frame.Time()) {
+			l.failf("time-cut", "a restore to time=%s has the credit of %s without its debit", effect.frame.Time().Sub(startTime), moved)
 		}
 	}
 }

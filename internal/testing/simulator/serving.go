@@ -68,6 +68,7 @@ type server struct {
 // startServer precedes the replica, whose first publication goes to the executor.
 func (p *process) startServer() {
 	p.shardClock = shardclock.New(p.getWallTime, time.Time{})
+	p.clusterShard.cluster.recordClockOffset(p.node)
 	s := &server{process: p, budget: memorybudget.NewBudget(1 << 30)}
 	s.engine = engine{p.findDatabase(p.storage.applied.Position()), p.storage.applied}
 	s.executor = executor.New(executor.Options{
@@ -99,6 +100,7 @@ func (s *server) synchronizeClock() {
 
 // wakeGoroutines follows each step of the process, and schedules the work that it has signalled.
 func (s *server) wakeGoroutines() {
+	s.clusterShard.cluster.recordClockOffset(s.node)
 	if s.engine.AppliedSequence() != s.storage.getApplied() {
 		s.engine = engine{s.findDatabase(s.storage.applied.Position()), s.storage.applied}
 		s.executor.ObserveApplied()

@@ -11,6 +11,7 @@ import (
 
 	"example.com/cascade/internal/base/objectstore"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
@@ -284,6 +285,14 @@ func (w Window) String() string {
 	return fmt.Sprintf("gtid %s to %s, time %s to %s", w.FirstGTID, w.LastGTID, w.FirstTime.Format(time.RFC3339Nano), w.LastTime.Format(time.RFC3339Nano))
 }
 
+// getEarliestTarget returns the first time whose cut includes the whole snapshot. The hybrid clock of its frames may lead the donor's.
+func (s Snapshot) getEarliestTarget() time.Time {
+	if lead := s.LastFrameTime.Sub(s.Time); lead > 0 && lead <= shardclock.MaxHybridLead {
+		return s.LastFrameTime
+	}
+	return s.Time
+}
+
 // ListWindows returns a window for each generation that has a snapshot, or
 // several if its log has gaps. A window before a gap ends at its last frame.
 func (c *Catalog) ListWindows() (windows []Window) {
@@ -291,7 +300,7 @@ func (c *Catalog) ListWindows() (windows []Window) {
 		generation, _ := c.FindGeneration(s.Generation)
 		first, reached := s.Checkpoint.Position().GTID, c.findReach(s)
 		if count := len(windows); count == 0 || windows[count-1].Generation != s.Generation || windows[count-1].LastGTID.Sequence != reached {
-			windows = append(windows, Window{Generation: s.Generation, FirstGTID: first, FirstTime: s.Time, firstFrameTime: s.LastFrameTime})
+			windows = append(windows, Window{Generation: s.Generation, FirstGTID: first, FirstTime: s.getEarliestTarget(), firstFrameTime: s.LastFrameTime})
 		}
 		window := &windows[len(windows)-1]
 		window.SnapshotCount, window.SnapshotSize = window.SnapshotCount+1, snapshot.SumSizes(s.Files)
