@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/lineage"
@@ -38,6 +39,9 @@ type process struct {
 	parentState tree.ParentState
 
 	evidence lineage.Evidence
+	// server and shardClock are nil unless the shard is part of a cluster.
+	server     *server
+	shardClock *shardclock.Clock
 
 	logWorker, stateWorker, maintenanceWorker *worker
 
@@ -109,7 +113,9 @@ func (p *process) step(action func()) {
 	if !p.isAlive() || p.replica == nil {
 		return
 	}
-	if p.progress.NeedsControlFrame && !p.isControlFrameDue {
+	if p.server != nil {
+		p.server.wakeGoroutines()
+	} else if p.progress.NeedsControlFrame && !p.isControlFrameDue {
 		p.isControlFrameDue = true
 		p.schedule(p.drawDuration(0, time.Millisecond), func() {
 			p.isControlFrameDue = false
@@ -172,12 +178,15 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 }
 
 func (p *process) startReplica(ownsIncarnation bool) {
+	if p.clusterShard != nil {
+		p.startServer()
+	}
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
-		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
+		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog, ShardClock: p.shardClock,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
 	p.replica.HandleEvidence(p.evidence)
@@ -262,6 +271,9 @@ func (p *process) Publish(progress shard.Progress, state tree.ParentState) {
 	p.checker.checkProgress(p, &progress)
 	p.checker.checkCurrentAt(p, &state)
 	p.progress, p.parentState = progress, state
+	if p.server != nil {
+		p.server.executor.Observe(progress)
+	}
 	if len(p.requests) > 0 {
 		p.clients.releaseReplies(p)
 	}
@@ -293,6 +305,9 @@ type checkedLog struct {
 
 func (l checkedLog) Append(f frame.Frame) error {
 	l.process.checker.checkAppend(l.process, f)
+	if l.process.clusterShard != nil {
+		l.process.recordFrame(f)
+	}
 	return l.Log.Append(f)
 }
 
