@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -91,7 +92,7 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 		return err
 	}
 	identity := routing.Identity{User: c.client.Username, Password: c.client.Password}
-	cluster := routing.NewCluster(&routing.Dialer{TLS: c.client.TLS}, c.client.Addresses, identity)
+	cluster := routing.NewCluster(&routing.Dialer{Dial: dialNode, TLS: c.client.TLS}, c.client.Addresses, identity)
 	defer cluster.Close()
 	listener, err := net.Listen("tcp", c.listenAddress)
 	if err != nil {
@@ -113,6 +114,15 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 		Cluster: cluster, RequiresAuthentication: c.passwordFile != "", AdvertisedAddress: c.advertisedAddress,
 		TLS: clientTLS, MaxConnections: c.maxConnectionCount, RequestTimeout: c.requestTimeout, Logger: logger,
 	})
+}
+
+// dialNode returns a connection whose system calls do not wake the monitor thread of Go's scheduler.
+func dialNode(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return network.NewSocket(connection), nil
 }
 
 // loadClientCredentials sets the TLS configuration and password of options. Either file name may be empty.

@@ -88,7 +88,7 @@ func (s *Socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isBuffered {
 		s.mutex.Unlock()
-		return s.Conn.Write(data)
+		return s.writeUnbuffered(data)
 	}
 	defer s.mutex.Unlock()
 	if s.writeError != nil {
@@ -96,6 +96,21 @@ func (s *Socket) Write(data []byte) (int, error) {
 	}
 	s.unsent = append(s.unsent, data...)
 	return len(data), nil
+}
+
+// writeUnbuffered leaves to Conn only what the kernel does not take at once, and the reporting of errors.
+func (s *Socket) writeUnbuffered(data []byte) (size int, err error) {
+	if s.raw != nil {
+		_ = s.raw.Write(func(descriptor uintptr) (isDone bool) {
+			size, _ = Descriptor(descriptor).Write(data)
+			return true
+		})
+	}
+	if size == len(data) {
+		return size, nil
+	}
+	restSize, err := s.Conn.Write(data[size:])
+	return size + restSize, err
 }
 
 // UnsentSize returns the number of buffered bytes, which the caller must bound.
