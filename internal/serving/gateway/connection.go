@@ -43,6 +43,8 @@ type connection struct {
 	backlogReadAt time.Time
 	// shutdownAt is nil until the gateway shuts down.
 	shutdownAt atomic.Pointer[time.Time]
+	// isListed is set while the connection is in the gateway's busyList.
+	isListed atomic.Bool
 }
 
 func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *connection {
@@ -80,6 +82,7 @@ func (c *connection) run() {
 func (c *connection) beginShutdown() {
 	c.shutdownAt.Store(new(time.Now()))
 	c.Socket.Interrupt()
+	c.requestTimeoutCheck()
 	time.AfterFunc(drainDuration+c.gateway.RequestTimeout+frontend.CloseTimeout, c.Abort)
 }
 
@@ -99,7 +102,8 @@ func (c *connection) GetQueuedSize() int {
 
 // HandleRequest implements frontend.Handler.
 func (c *connection) HandleRequest(int) error {
-	if c.session.handleRequest(c.Call); c.session.isQuitting {
+	c.session.handleRequest(c.Call)
+	if c.requestTimeoutCheck(); c.session.isQuitting {
 		return frontend.ErrQuit
 	}
 	return nil
@@ -189,6 +193,13 @@ func (c *connection) isIdle() bool {
 }
 
 func (c *connection) hasClosedInput() bool { return c.Socket.InputContext().Err() != nil }
+
+// requestTimeoutCheck makes the gateway call checkTimeouts until the connection has no operations. Any goroutine may call it.
+func (c *connection) requestTimeoutCheck() {
+	if !c.isListed.Swap(true) {
+		c.gateway.busy.add(c)
+	}
+}
 
 // checkTimeouts may be called on any goroutine.
 func (c *connection) checkTimeouts(now time.Time) {

@@ -79,8 +79,7 @@ type gateway struct {
 	authenticator *authenticator
 	acceptedCount atomic.Int64
 	logLimiter    rate.Sometimes
-	// connections has a key for each *connection.
-	connections sync.Map
+	busy          busyList
 }
 
 // Serve serves the clients of a TCP listener until ctx ends, or the first contact with the
@@ -144,8 +143,6 @@ func (g *gateway) acceptClients(ctx, lifetime context.Context, listener net.List
 		err := g.loop.Add(accepted, func(socket *eventloop.Socket) {
 			defer bounded.permits.Release(1)
 			c := newConnection(lifetime, g, socket)
-			g.connections.Store(c, nil)
-			defer g.connections.Delete(c)
 			defer context.AfterFunc(ctx, c.beginShutdown)()
 			c.run()
 		})
@@ -177,8 +174,11 @@ func (l boundedListener) Accept() (net.Conn, error) {
 // checkTimeouts spares each request a timer of its own.
 func (g *gateway) checkTimeouts(now time.Time) {
 	g.memory.RelievePressure()
-	for c := range g.connections.Range {
-		c.(*connection).checkTimeouts(now)
+	for _, c := range g.busy.takeAll() {
+		c.isListed.Store(false)
+		if c.checkTimeouts(now); c.pipeline.hasOperations() || c.shutdownAt.Load() != nil && c.Context.Err() == nil {
+			c.requestTimeoutCheck()
+		}
 	}
 }
 

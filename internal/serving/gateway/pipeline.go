@@ -100,6 +100,12 @@ func (p *pipeline) add(added *operation) {
 	}
 }
 
+func (p *pipeline) hasOperations() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.operations) > 0
+}
+
 // queueLocked inserts queued at index among the unsent operations of its shard.
 func (p *pipeline) queueLocked(queued *operation, index int) {
 	state := &p.shards[queued.shard]
