@@ -46,7 +46,7 @@ func (r *ReplicaRuntime) runExclusively(input func(*protocol.Replica)) (mustSync
 	if r.progress.Synced >= r.progress.Last || r.isSyncClaimed {
 		return false
 	}
-	if r.isSyncClaimed = r.progress.IsVoter; !r.isSyncClaimed {
+	if r.isSyncClaimed = r.progress.IsVoter || r.progress.IsSyncAwaited; !r.isSyncClaimed {
 		r.lazySync.Notify()
 	}
 	return r.isSyncClaimed

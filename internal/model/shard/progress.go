@@ -24,6 +24,10 @@ type Progress struct {
 	NeedsControlFrame bool
 	// IsVoter is true if others may be waiting for this node's log to be synced.
 	IsVoter bool
+	// IsSyncAwaited is true if a primary's replies may be waiting for that, although the node is no voter (R1).
+	IsSyncAwaited bool
+	// WithholdsReplies is true while no reply that depends on a commit or a confirmation may be sent (R1, R2).
+	WithholdsReplies bool
 	// Primary is the newest primary known, and PrimaryEpoch its epoch.
 	Primary      string
 	PrimaryEpoch gtid.Epoch

@@ -47,6 +47,9 @@ type Status struct {
 	Inherited []string `json:"inherited,omitempty"`
 	// ElectionTimeout is the silence after which a voter now replaces the primary (F7).
 	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`
+	// MaxRegionLag is the setting that the node enforces as the primary, or 0. RegionWait says why that withholds its replies (R1).
+	MaxRegionLag time.Duration `json:"max_region_lag_ns,omitempty"`
+	RegionWait   string        `json:"region_wait,omitempty"`
 	// ReplicaStartedAt is when the node last opened its data, on the clock of CurrentAt.
 	ReplicaStartedAt time.Time `json:"replica_started_at,omitzero"`
 	// LogBase is the sequence after which the node can serve frames.

@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/incarnation"
+	"example.com/cascade/internal/replication/regionlag"
 )
 
 // Message is a control message between nodes. After Origin, at most one pointer is set.
@@ -32,12 +33,14 @@ type Message struct {
 	MarkQuery    *incarnation.Query    `cbor:",omitempty"`
 	MarkReport   *incarnation.Report   `cbor:",omitempty"`
 	Introduction *Introduction         `cbor:",omitempty"`
+	SyncQuery    *regionlag.Query      `cbor:",omitempty"`
+	SyncReport   *regionlag.Report     `cbor:",omitempty"`
 }
 
 // IsOpenToReplicas reports whether a relay or reader may send the message. Each
-// is a mark store (D10, S7), and its PreVote only makes its promise known.
+// is a mark store (D10, S7) and reports its log (R3), and its PreVote only makes its promise known.
 func (m Message) IsOpenToReplicas() bool {
-	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, PreVote: m.PreVote}
+	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, PreVote: m.PreVote, SyncReport: m.SyncReport}
 }
 
 func (m Message) isPartOfElection() bool {

@@ -5,6 +5,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/ackset"
 	"example.com/cascade/internal/replication/incarnation"
+	"example.com/cascade/internal/replication/regionlag"
 )
 
 // primaryState is what a primary adds to a leadership. A higher promise resets it.
@@ -16,6 +17,7 @@ type primaryState struct {
 	next          *durability.Membership
 	plan, publish pacer
 	ackSetCache   ackset.Cache
+	regionLag     regionLagState
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (F5).
@@ -23,6 +25,7 @@ func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	next := r.changeMembership(r.chooseFirstConfiguration())
 	r.primary = primaryState{previous: previous, isSwitchover: r.elector.GetCampaign().TimeoutNow != nil}
+	r.primary.regionLag = regionLagState{gate: regionlag.NewGate(r.options.MaxRegionLag, r.log.Last().Sequence), openAt: r.clock.now}
 	r.elector.StartLeading(r.clock.now)
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)
@@ -61,6 +64,7 @@ func (r *Replica) tickPrimary() {
 	if p.plan.tryAcquire(r.clock.now, ackSetReviewInterval) {
 		p.next = r.planChange()
 	}
+	r.queryOtherRegions()
 	if !l.isEpochCommitted {
 		return
 	}

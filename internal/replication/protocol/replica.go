@@ -56,6 +56,8 @@ type Options struct {
 	SkipsSharedEpochs bool
 	timeouts.Timeouts
 	MinAckSetSize int
+	// MaxRegionLag, unless 0, is the age from which another region must hold an acknowledged write for a primary to reply (R1).
+	MaxRegionLag time.Duration
 	// MaxTailBacklog is the number of transactions by which a returning
 	// voter may be behind and still catch up from the primary.
 	MaxTailBacklog gtid.Sequence
@@ -106,6 +108,8 @@ type clock struct {
 	startedAt tree.Instant
 	// primaryHeardAt is the time of the last heartbeat of a primary.
 	primaryHeardAt tree.Instant
+	// syncAwaitedUntil is the value of now until which a primary in another region depends on this node's syncs.
+	syncAwaitedUntil time.Duration
 }
 
 // storeView is what a Replica knows of the store.
@@ -285,6 +289,10 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.applyElection(r.elector.HandlePing(r.getElectionView(), from, *message.Ping))
 	case message.Pong != nil:
 		r.elector.HandlePong(r.getExactTime(), from, *message.Pong)
+	case message.SyncQuery != nil:
+		r.handleSyncQuery(from, *message.SyncQuery)
+	case message.SyncReport != nil:
+		r.handleSyncReport(from, *message.SyncReport)
 	case message.MarkQuery != nil:
 		r.handleWatermarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:

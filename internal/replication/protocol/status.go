@@ -24,6 +24,7 @@ func (r *Replica) publish() {
 		CanDonate:     r.verification.CanDonate() || r.isBestSurvivor(),
 		CurrentAt:     r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
+	progress.WithholdsReplies, progress.IsSyncAwaited = r.reviewRegionLag(), r.clock.now < r.clock.syncAwaitedUntil
 	state := tree.ParentState{
 		Last: progress.Last, Commit: r.commit, Stamp: r.upstream.Freshness.GetStamp(), Ancestors: r.upstream.GetAncestors(),
 		CurrentAt: r.upstream.Freshness.GetCurrentAt(), SentAt: r.clock.lastTick.Instant, HasClock: true, ClockSamples: r.downstreams.GetClockSamples(),
@@ -66,6 +67,9 @@ func (r *Replica) GetStatus() shard.Status {
 		if status.Inherited = nil; !r.incarnation.IsBooted() {
 			status.Durable.Incarnation = ""
 		}
+	}
+	if status.RegionWait = r.describeRegionWait(); r.boundsRegionLag() {
+		status.MaxRegionLag = r.options.MaxRegionLag
 	}
 	status.Parent, status.ParentError = r.upstream.GetParent()
 	status.State, status.Detail = r.describeState()

@@ -9,7 +9,7 @@ import (
 // refuses the groups that have been held for too long.
 func (p *pipeline) refuseQueued() {
 	reason := ReasonNoPrimary
-	if p.overlay != nil {
+	if p.overlay != nil && !p.progress.WithholdsReplies {
 		reason = ReasonOverload
 	}
 	hasOtherPrimary := p.epoch == 0 && !p.progress.PrimaryLost

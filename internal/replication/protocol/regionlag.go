@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/regionlag"
+)
+
+// This file connects package regionlag to the primary's replies, and to the logs in other regions (R1 to R3).
+
+// regionLagState is the part of primaryState for Options.MaxRegionLag.
+type regionLagState struct {
+	gate    regionlag.Gate
+	holders regionlag.Holders
+	query   pacer
+	// openAt is the last time at which the primary could reply, or the start of its epoch.
+	openAt        time.Duration
+	isWithholding bool
+}
+
+func (r *Replica) boundsRegionLag() bool {
+	return r.options.MaxRegionLag > 0 && r.state.FormatVersion.GetFeatures().HasRegionRules
+}
+
+// reviewRegionLag reports whether this node must withhold its replies. A deposed primary
+// always must, since it cannot know what its successor has acknowledged (R2).
+func (r *Replica) reviewRegionLag() (withholdsReplies bool) {
+	if !r.boundsRegionLag() {
+		return false
+	}
+	if r.leadership == nil {
+		return true
+	}
+	s := &r.primary.regionLag
+	if s.isWithholding = !s.gate.Admit(r.options.ReadClock(), r.commit, r.getHeldElsewhere()); !s.isWithholding {
+		s.openAt = r.clock.now
+	}
+	return s.isWithholding
+}
+
+// getHeldElsewhere returns how much of this leader's log some node of another region holds durably.
+func (r *Replica) getHeldElsewhere() gtid.Sequence {
+	held := r.primary.regionLag.holders.GetHeld()
+	for _, f := range r.leadership.followers {
+		if f.Member.Region != r.store.self.Region {
+			held = max(held, f.synced)
+		}
+	}
+	return held
+}
+
+func (r *Replica) isRemoteReplica(peer shard.Peer) bool {
+	return peer.Role != shard.RoleVoter && peer.Region != r.store.self.Region
+}
+
+func (r *Replica) queryOtherRegions() {
+	s, interval := &r.primary.regionLag, regionlag.QueryInterval
+	if s.isWithholding && r.clock.now-s.openAt < r.options.FailureTimeout {
+		interval = regionlag.UrgentQueryInterval
+	}
+	if !r.boundsRegionLag() || !s.query.tryAcquire(r.clock.now, interval) {
+		return
+	}
+	var remote []shard.Peer
+	for _, peer := range r.store.plan.Peers {
+		if r.isRemoteReplica(peer) {
+			remote = append(remote, peer)
+		}
+	}
+	s.holders.PlanQueries(remote, func(id string, query regionlag.Query) { r.send(id, Message{SyncQuery: &query}) })
+}
+
+func (r *Replica) handleSyncQuery(from string, query regionlag.Query) {
+	if query.RequestsSync {
+		r.clock.syncAwaitedUntil = r.clock.now + regionlag.SyncDuration
+	}
+	synced := r.log.Synced()
+	report := regionlag.Report{Synced: gtid.GTID{Epoch: r.log.History().EpochAt(synced), Sequence: synced}, IsVerified: r.verification.IsVerified()}
+	r.send(from, Message{SyncReport: &report})
+}
+
+func (r *Replica) handleSyncReport(from string, report regionlag.Report) {
+	if peer, found := r.findPeer(from); found && r.leadership != nil && r.isRemoteReplica(peer) {
+		r.primary.regionLag.holders.Record(from, report, r.log.History())
+	}
+}
+
+// describeRegionWait says why this primary has withheld its replies for longer than a failover needs, or returns "".
+func (r *Replica) describeRegionWait() string {
+	s := &r.primary.regionLag
+	if r.leadership == nil || !s.isWithholding || r.clock.now-s.openAt <= r.options.FailureTimeout {
+		return ""
+	}
+	return fmt.Sprintf("max_region_lag=%s is exceeded: no node outside region=%s is known to hold sequence=%d",
+		r.options.MaxRegionLag, r.store.self.Region, s.gate.GetRequired())
+}
