@@ -65,7 +65,7 @@ func (p *pipeline) removeQueued(index int) *Group {
 
 // hasCapacity reports whether replication and storage are close enough behind.
 func (p *pipeline) hasCapacity(maxOverlaySize int) bool {
-	return p.overlay.shrink(p.engine.AppliedSequence(), maxOverlaySize) && p.uncommittedSize < p.limits.uncommittedSize
+	return p.overlay.shrink(p.engine.AppliedSequence(), maxOverlaySize) && p.uncommittedSize < p.limits.uncommittedSize && !p.progress.WithholdsReplies
 }
 
 // executeGroup adds group to the open batch. It returns false, and has no effect,

@@ -298,3 +298,15 @@ func BenchmarkTakeover(b *testing.B) {
 		}
 	}
 }
+
+// Its successor may be withholding replies because another region lags (R2).
+func TestDeposedPrimaryAcknowledgesNothingUnderRegionLag(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		kept := f.newClient().submit("INCR {a}")
+		f.Depose()
+		f.Follow(2, "other")
+		f.Update(func(progress *shard.Progress) { progress.WithholdsReplies = true })
+		f.Apply()
+		kept.expectReplies("-uncertain")
+	})
+}

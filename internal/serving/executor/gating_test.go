@@ -290,3 +290,20 @@ func TestGroupSpansFrames(t *testing.T) {
 		}
 	})
 }
+
+func TestNoReplyIsSentWhileAnotherRegionLags(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		write := f.newClient().submit("SET {a} 1")
+		f.Update(func(progress *shard.Progress) { progress.WithholdsReplies = true })
+		held := f.newClient().submit("INCR {a}")
+		f.Commit()
+		write.expectNoReply()
+		if last := f.executor.Progress().Last; last != 2 {
+			t.Fatalf("last=%d, expected that no request is executed meanwhile", last)
+		}
+		f.Update(func(progress *shard.Progress) { progress.WithholdsReplies = false })
+		write.expectReplies("OK")
+		f.Commit()
+		held.expectReplies("2")
+	})
+}

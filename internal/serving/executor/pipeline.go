@@ -148,7 +148,7 @@ func (p *pipeline) receive() {
 func (p *pipeline) release(progress shard.Progress) {
 	safeCount := 0
 	for index, sealed := range p.sealed {
-		if sealed.stateEnd > progress.Commit {
+		if sealed.stateEnd > progress.Commit || progress.WithholdsReplies {
 			break
 		}
 		if sealed.hasFrame() || sealed.round <= progress.ConfirmedRound {

@@ -46,6 +46,10 @@ func (p *pipeline) resolveBatches() {
 			committedCount = index + 1
 		}
 	}
+	if committedCount > 0 && p.progress.WithholdsReplies {
+		p.abandonUnresolved(math.MaxUint64) // The next primary answers their retries (R2).
+		return
+	}
 	for _, committed := range p.unresolved[:committedCount] {
 		p.completeCommitted(&committed.batch, committed.epoch)
 	}

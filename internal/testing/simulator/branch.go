@@ -15,6 +15,8 @@ import (
 
 // branch is a committed history, which only a primary's commit may extend.
 type branch struct {
+	// acknowledgements lists each reply that has shown a later frame than all before it, under max_region_lag.
+	acknowledgements []acknowledgement
 	// firstEpoch is that of the recovery that started the branch.
 	firstEpoch gtid.Epoch
 	// history holds the end of each committed frame at the index of its

@@ -169,6 +169,9 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 			c.failf("P2", "node=%s acts as the primary of epoch=%d, which this process has not started", p.id, epoch)
 		}
 	}
+	if c.config.maxRegionLag > 0 {
+		c.recordSyncedFrames(p, progress.Synced)
+	}
 	if c.controller != nil {
 		c.recordSyncedFrames(p, progress.Synced)
 		c.checkReadableBranch(p, progress)

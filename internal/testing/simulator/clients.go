@@ -80,10 +80,11 @@ func (c *clients) releaseReplies(p *process) {
 			}
 			return true
 		}
-		if r.position.Sequence > p.progress.Commit || r.round > p.progress.ConfirmedRound {
+		if r.position.Sequence > p.progress.Commit || r.round > p.progress.ConfirmedRound || p.progress.WithholdsReplies {
 			return false
 		}
 		c.checker.checkReply(p, r)
+		c.checker.checkRegionLag(p, r)
 		b := c.checker.findBranch(r.epoch)
 		if b.acknowledged = max(b.acknowledged, r.position.Sequence); b != c.checker.branch {
 			c.statistics["reply_of_old_voters"]++

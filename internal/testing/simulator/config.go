@@ -34,6 +34,8 @@ type config struct {
 	hasDistantZones bool
 	rule            durability.Rule
 	minAckSetSize   int
+	// maxRegionLag is that of protocol.Options.
+	maxRegionLag time.Duration
 	// recentEpochCount is the number of epochs that the protocol sees exactly in a GTID set.
 	recentEpochCount int
 	// formatVersion is the one at which the shard starts.

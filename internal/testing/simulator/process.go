@@ -186,7 +186,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
-		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog, ShardClock: p.shardClock,
+		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog, MaxRegionLag: p.config.maxRegionLag, ShardClock: p.shardClock,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
 	p.replica.HandleEvidence(p.evidence)

@@ -1,0 +1,78 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+)
+
+const scenarioRegionLag = 200 * time.Millisecond
+
+func useRegionLag(c *config) { c.maxRegionLag = scenarioRegionLag }
+
+func TestRegionLagSeeds(t *testing.T) {
+	if totals := runSeeds(t, RunRegionLag); totals["acknowledged_write"] < 20*totals["seeds"] && !*isSafetyOnly {
+		t.Errorf("acknowledged_write=%d in seed_count=%d, expected that most seeds reply", totals["acknowledged_write"], totals["seeds"])
+	}
+}
+
+func (s *scenario) separateDistantRegion() {
+	for _, n := range s.listRegion("distant") {
+		s.separate(n, s.listVoters()...)
+	}
+}
+
+func TestRegionLagKeepsLocalLatency(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.clients.maxWriteLatency = 0
+		s.runFor(time.Second)
+		s.listRegion("distant")[2].powerOffIndefinitely() // One relay suffices.
+		s.runFor(time.Second)
+		s.expect(s.clients.maxWriteLatency < s.config.regionLatency, "no write waits for the other region")
+	}, useRegionLag)
+}
+
+func TestRegionLagStopsRepliesThroughFailovers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separateDistantRegion()
+		s.expectWriteWithin(scenarioRegionLag / 2)
+		s.runFor(2 * scenarioRegionLag)
+		s.expectNoWriteFor(time.Second)
+		s.expect(s.primary.getStatus().RegionWait != "", "the primary says why it does not reply")
+		s.primary.powerOffIndefinitely()
+		s.expectNoWriteFor(2 * time.Second)
+		s.expect(s.getPrimary() != s.primary, "another primary commits")
+		s.expectRecovery()
+	}, useRegionLag)
+}
+
+func TestRegionLagWaitsForDistantDisks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range s.listRegion("distant") {
+			n.diskStalledUntil = forever
+		}
+		s.runFor(2 * scenarioRegionLag)
+		s.expectNoWriteFor(time.Second)
+		s.expectRecovery()
+	}, useRegionLag)
+}
+
+func TestRegionLagCountsReadersWithoutRelays(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range s.listRegion("distant")[2:] {
+			n.powerOffIndefinitely()
+		}
+		s.runFor(2 * scenarioRegionLag)
+		s.expectWrites()
+	}, useRegionLag)
+}
+
+func TestRegionLagCountsPrimarysOwnPause(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.allowPromotionOf(s.primary)
+		s.separateDistantRegion()
+		s.expectWriteWithin(scenarioRegionLag / 4)
+		s.primary.pause(scenarioRegionLag)
+		s.runFor(scenarioRegionLag)
+		s.expectNoWriteFor(time.Second)
+	}, useRegionLag, useSteadyLoad)
+}
