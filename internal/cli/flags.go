@@ -34,6 +34,8 @@ type adminFlags struct {
 	passwordFile  string
 	authorityFile string
 	isJSON        bool
+	// region, unless empty, limits the controllers of the cluster file to the group that takes over for it.
+	region string
 }
 
 // addAdminFlags registers the flags on command and its subcommands.
@@ -68,7 +70,11 @@ func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, e
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, controller := range cluster.Controllers {
+		controllers := cluster.ListAllControllers()
+		if f.region != "" {
+			controllers = cluster.SelectControllerGroup(f.region).Controllers
+		}
+		for _, controller := range controllers {
 			addresses = append(addresses, controller.Admin.Address)
 		}
 		clusterID, authorityFile = cluster.ID, f.authorityFile

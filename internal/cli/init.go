@@ -28,13 +28,13 @@ var (
 )
 
 // layoutFlagNames are the flags that apply only while the cluster file does not exist.
-var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "spare", "base-port", "data-dir", "by-host"}
+var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "standby-controller", "spare", "base-port", "data-dir", "by-host"}
 
 type initFlags struct {
 	directory, originalDirectory         string
 	layout                               provision.Layout
 	voters, relays, readers, controllers []string
-	spares                               []string
+	spares, standbyControllers           []string
 	renewAll                             bool
 }
 
@@ -70,6 +70,7 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 	flags.StringSliceVar(&f.relays, "relay", nil, "`machines` for relays")
 	flags.StringSliceVar(&f.readers, "reader", nil, "`machines` for readers")
 	flags.StringSliceVar(&f.controllers, "controller", nil, "`machines` for controllers")
+	flags.StringSliceVar(&f.standbyControllers, "standby-controller", nil, "`machines` in other regions for the controllers that failover-region needs")
 	flags.StringSliceVar(&f.spares, "spare", nil, "spare `machines`, which hold no replica until a controller gives them some")
 	flags.IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
 	flags.StringVar(&f.layout.DataDirectory, "data-dir", "", "`directory` for data on each machine (default: data, beside the cluster file)")
@@ -124,7 +125,7 @@ Start each of the %d controllers and %d nodes on its machine, then create the sh
   cascade node --config %[3]s --id %[5]s
   cascade bootstrap --dir %s
 To restore a backup instead, start nothing, and see: cascade restore --help
-`, len(cluster.Controllers), len(cluster.ListNodeProcesses()), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
+`, len(cluster.ListAllControllers()), len(cluster.ListNodeProcesses()), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
 	return nil
 }
 
@@ -153,6 +154,7 @@ func (f *initFlags) createClusterFile(output io.Writer, path string) error {
 		return machines
 	}
 	f.layout.Controllers, f.layout.Spares = parseMachines(f.controllers), parseMachines(f.spares)
+	f.layout.StandbyControllers = parseMachines(f.standbyControllers)
 	f.layout.Machines = map[shard.Role][]provision.Machine{
 		shard.RoleVoter: parseMachines(f.voters), shard.RoleRelay: parseMachines(f.relays), shard.RoleReader: parseMachines(f.readers),
 	}

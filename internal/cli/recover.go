@@ -20,9 +20,15 @@ With --accept-data-loss it is refused while unreachable nodes could still acknow
 writes. Stop them and the old controllers, and name the nodes with --confirm-stopped.
 
 A lost store takes its members from the controllers' cluster file. The command warns
-of each one that may have been removed since.`,
+of each one that may have been removed since.
+
+With --region, the controllers of that region take over from those in charge.`,
 		Args: cobra.MaximumNArgs(1),
-	}, request, setShard)
+	}, request, func(request *adminapi.Request, arguments []string, flags *adminFlags) error {
+		flags.region = request.Region
+		return setShard(request, arguments, flags)
+	})
+	command.Flags().StringVar(&request.Region, "region", "", "the `region` whose controllers get the store (default: those in charge)")
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "go on without that proof, although acknowledged writes may be lost")
 	addRecoveryFlags(command, request)
 	return command
@@ -45,6 +51,29 @@ stopped, and whatever it acknowledges later is lost.`,
 	}, request, setShard)
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "consent to the loss of acknowledged writes")
 	command.Flags().StringVar(&request.To, "to", "", "the `node` to make the primary (default: the most advanced)")
+	addRecoveryFlags(command, request)
+	return command
+}
+
+func newFailoverRegionCommand() *cobra.Command {
+	request := &adminapi.Request{Kind: adminapi.KindFailoverRegion}
+	command := runAsOperation(&cobra.Command{
+		Use:   "failover-region REGION --accept-data-loss --confirm-stopped OLD_REGION",
+		Short: "Continue every shard in another region, when its own is lost; may lose writes",
+		Long: `Continue every shard that has no primary from its most advanced surviving log, in any
+region, with voters and a primary in REGION. The standby controllers of REGION take
+over, and no surviving node is restarted. Acknowledged writes that had not left the
+old region are lost: --dry-run says which.
+
+Stop the old region's nodes and controllers first. A paused or isolated process is
+not stopped, and whatever it acknowledges later is lost. If the command is
+interrupted, repeat it.`,
+		Args: cobra.ExactArgs(1),
+	}, request, func(request *adminapi.Request, arguments []string, flags *adminFlags) error {
+		request.Region, flags.region = arguments[0], arguments[0]
+		return nil
+	})
+	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "consent to the loss of acknowledged writes")
 	addRecoveryFlags(command, request)
 	return command
 }

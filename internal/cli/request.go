@@ -34,18 +34,22 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 	command.Flags().DurationVar(&timeout, "timeout", request.GetTimeout(), "time after which the operation fails")
 	command.Flags().BoolVar(&isDetached, "no-wait", false, "return once the operation is accepted")
 
-	command.RunE = flags.runWithClient(func(command *cobra.Command, arguments []string, client *adminapi.Client) error {
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		if request.TimeoutMs = timeout.Milliseconds(); request.TimeoutMs <= 0 {
 			return fmt.Errorf("--timeout=%v: expected at least 1ms", timeout)
 		}
 		if build != nil {
-			if err := build(request, arguments, flags); err != nil {
-				return err
-			}
+			return build(request, arguments, flags)
 		}
+		return nil
+	}
+	command.RunE = flags.runWithClient(func(command *cobra.Command, _ []string, client *adminapi.Client) error {
 		operation, err := submit(command.Context(), client, *request)
 		if err != nil {
 			return err
+		}
+		if request.Kind == adminapi.KindFailoverRegion && !request.DryRun && !isDetached {
+			printPlan(command.ErrOrStderr(), operation)
 		}
 		if isDetached {
 			return printOperation(command.OutOrStdout(), operation, flags.isJSON)
@@ -127,6 +131,15 @@ func waitForOperation(command *cobra.Command, client *adminapi.Client, operation
 		return printErr
 	}
 	return err
+}
+
+// printPlan writes what an accepted operation is about to do, and what that may lose.
+func printPlan(output io.Writer, operation adminapi.Operation) {
+	for _, step := range operation.Steps {
+		for _, change := range step.Changes {
+			fmt.Fprintf(output, "plan for shard %d: %s\n", step.Shard, change)
+		}
+	}
 }
 
 func printOperation(output io.Writer, operation adminapi.Operation, isJSON bool) error {

@@ -93,8 +93,8 @@ func connectRollout(restart *rollout.Rollout, flags *adminFlags) error {
 		return err
 	}
 	restart.Admin, restart.HTTPClient = adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}), httpClient
-	for index, controller := range cluster.Controllers {
-		restart.Controllers = append(restart.Controllers, rollout.Controller{ID: controller.ID, Host: controller.Host, URL: urls[index]})
+	for index, controller := range cluster.ListAllControllers() {
+		restart.Controllers = append(restart.Controllers, rollout.Controller{ID: controller.ID, Group: cluster.FindControllerGroup(controller.ID), Host: controller.Host, URL: urls[index]})
 	}
 	return nil
 }

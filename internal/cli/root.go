@@ -90,6 +90,7 @@ func NewRootCommand() *cobra.Command {
 		newInspectCommand(),
 		newRecoverStoreCommand(),
 		newForceFailoverCommand(),
+		newFailoverRegionCommand(),
 	)
 	return root
 }

@@ -154,6 +154,7 @@ func (h *Host) serve(ctx context.Context) (err error) {
 	defer goroutines.Wait()
 	defer cancel()
 	h.Network.ExpectServers(h.findServers)
+	goroutines.Go(func() { h.followControllerGroup(background) })
 	h.followStore(background, &goroutines)
 	goroutines.Go(func() { h.serveAdmin(background, listener) })
 	goroutines.Go(func() { h.trackBackupProgress(background) })

@@ -15,26 +15,27 @@ type Kind string
 
 // The operations, with the fields of Request that each one reads.
 const (
-	KindBootstrap     Kind = "bootstrap"      // none: creates the shards of the cluster file (S4)
-	KindReparent      Kind = "reparent"       // Nodes, To
-	KindSwitchover    Kind = "switchover"     // Shard, optional To
-	KindDrain         Kind = "drain"          // Target
-	KindUndrain       Kind = "undrain"        // Target
-	KindRebalance     Kind = "rebalance"      // optional Shard
-	KindAddNode       Kind = "add_node"       // Node
-	KindRemoveNode    Kind = "remove_node"    // Nodes
-	KindReplaceNode   Kind = "replace_node"   // Nodes (the old one), Node (the new one)
-	KindAddHost       Kind = "add_host"       // Members
-	KindRemoveHost    Kind = "remove_host"    // Host
-	KindReplaceHost   Kind = "replace_host"   // Host (the old one), Members
-	KindReaddress     Kind = "readdress"      // Members
-	KindSetRole       Kind = "set_role"       // Nodes, Role
-	KindSetRule       Kind = "set_rule"       // Shard, Rule
-	KindPause         Kind = "pause"          // Shard
-	KindResume        Kind = "resume"         // Shard
-	KindVerify        Kind = "verify"         // optional Shard
-	KindRecoverStore  Kind = "recover_store"  // optional Shard, AcceptDataLoss, ConfirmStopped, Rule
-	KindForceFailover Kind = "force_failover" // Shard, AcceptDataLoss, optional To, ConfirmStopped, Rule
+	KindBootstrap      Kind = "bootstrap"       // none: creates the shards of the cluster file (S4)
+	KindReparent       Kind = "reparent"        // Nodes, To
+	KindSwitchover     Kind = "switchover"      // Shard, optional To
+	KindDrain          Kind = "drain"           // Target
+	KindUndrain        Kind = "undrain"         // Target
+	KindRebalance      Kind = "rebalance"       // optional Shard
+	KindAddNode        Kind = "add_node"        // Node
+	KindRemoveNode     Kind = "remove_node"     // Nodes
+	KindReplaceNode    Kind = "replace_node"    // Nodes (the old one), Node (the new one)
+	KindAddHost        Kind = "add_host"        // Members
+	KindRemoveHost     Kind = "remove_host"     // Host
+	KindReplaceHost    Kind = "replace_host"    // Host (the old one), Members
+	KindReaddress      Kind = "readdress"       // Members
+	KindSetRole        Kind = "set_role"        // Nodes, Role
+	KindSetRule        Kind = "set_rule"        // Shard, Rule
+	KindPause          Kind = "pause"           // Shard
+	KindResume         Kind = "resume"          // Shard
+	KindVerify         Kind = "verify"          // optional Shard
+	KindRecoverStore   Kind = "recover_store"   // optional Shard, Region, AcceptDataLoss, ConfirmStopped, Rule
+	KindForceFailover  Kind = "force_failover"  // Shard, AcceptDataLoss, optional To, ConfirmStopped, Rule
+	KindFailoverRegion Kind = "failover_region" // Region, AcceptDataLoss, ConfirmStopped, optional Rule
 )
 
 // The values of Request.To that name no node in a re-parent.
@@ -68,6 +69,7 @@ type Request struct {
 	Node   *topology.NodeSpec `json:"node,omitempty"`
 	Role   shard.Role         `json:"role,omitempty"`
 	Rule   durability.Rule    `json:"rule,omitempty"`
+	Region string             `json:"region,omitempty"`
 	// Host is a machine whose nodes leave, and Members are nodes that join or move.
 	Host    string              `json:"host,omitempty"`
 	Members []topology.NodeSpec `json:"members,omitempty"`

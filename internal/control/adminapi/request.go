@@ -36,26 +36,27 @@ type kindSpec struct {
 }
 
 var kindSpecs = map[Kind]kindSpec{
-	KindBootstrap:     {nil, nil, shortTimeout},
-	KindReparent:      {[]string{"nodes", "to"}, nil, shortTimeout},
-	KindSwitchover:    {[]string{"shard"}, []string{"to"}, shortTimeout},
-	KindDrain:         {[]string{"target"}, nil, fleetTimeout},
-	KindUndrain:       {[]string{"target"}, nil, fleetTimeout},
-	KindRebalance:     {nil, []string{"shard"}, fleetTimeout},
-	KindAddNode:       {[]string{"node"}, nil, longTimeout},
-	KindRemoveNode:    {[]string{"nodes"}, nil, fleetTimeout},
-	KindReplaceNode:   {[]string{"nodes", "node"}, nil, longTimeout},
-	KindAddHost:       {[]string{"members"}, nil, maxTimeout},
-	KindRemoveHost:    {[]string{"host"}, nil, fleetTimeout},
-	KindReplaceHost:   {[]string{"host", "members"}, nil, maxTimeout},
-	KindReaddress:     {[]string{"members"}, nil, shortTimeout},
-	KindSetRole:       {[]string{"nodes", "role"}, nil, fleetTimeout},
-	KindSetRule:       {[]string{"shard", "rule"}, nil, shortTimeout},
-	KindPause:         {[]string{"shard"}, nil, shortTimeout},
-	KindResume:        {[]string{"shard"}, nil, shortTimeout},
-	KindVerify:        {nil, []string{"shard"}, longTimeout},
-	KindRecoverStore:  {nil, []string{"shard", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
-	KindForceFailover: {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindBootstrap:      {nil, nil, shortTimeout},
+	KindReparent:       {[]string{"nodes", "to"}, nil, shortTimeout},
+	KindSwitchover:     {[]string{"shard"}, []string{"to"}, shortTimeout},
+	KindDrain:          {[]string{"target"}, nil, fleetTimeout},
+	KindUndrain:        {[]string{"target"}, nil, fleetTimeout},
+	KindRebalance:      {nil, []string{"shard"}, fleetTimeout},
+	KindAddNode:        {[]string{"node"}, nil, longTimeout},
+	KindRemoveNode:     {[]string{"nodes"}, nil, fleetTimeout},
+	KindReplaceNode:    {[]string{"nodes", "node"}, nil, longTimeout},
+	KindAddHost:        {[]string{"members"}, nil, maxTimeout},
+	KindRemoveHost:     {[]string{"host"}, nil, fleetTimeout},
+	KindReplaceHost:    {[]string{"host", "members"}, nil, maxTimeout},
+	KindReaddress:      {[]string{"members"}, nil, shortTimeout},
+	KindSetRole:        {[]string{"nodes", "role"}, nil, fleetTimeout},
+	KindSetRule:        {[]string{"shard", "rule"}, nil, shortTimeout},
+	KindPause:          {[]string{"shard"}, nil, shortTimeout},
+	KindResume:         {[]string{"shard"}, nil, shortTimeout},
+	KindVerify:         {nil, []string{"shard"}, longTimeout},
+	KindRecoverStore:   {nil, []string{"shard", "region", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindFailoverRegion: {[]string{"region"}, []string{"accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindForceFailover:  {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 }
 
 type field struct {
@@ -73,6 +74,7 @@ func (r Request) listFields() []field {
 		{"host", r.Host != "", func() any { return r.Host }},
 		{"members", len(r.Members) > 0, func() any { return fmt.Sprintf("%d on %s", len(r.Members), strings.Join(r.listMemberHosts(), ",")) }},
 		{"to", r.To != "", func() any { return r.To }},
+		{"region", r.Region != "", func() any { return r.Region }},
 		{"role", r.Role != "", func() any { return r.Role }},
 		{"rule", r.Rule != "", func() any { return r.Rule }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
@@ -123,6 +125,8 @@ func (r Request) Validate() error {
 		return fmt.Errorf("unknown operation kind=%.64q", r.Kind)
 	case !namePattern.MatchString(r.ID) && (r.ID != "" || !r.DryRun):
 		return fmt.Errorf("id=%.64q: expected a unique name that matches %s", r.ID, namePattern)
+	case r.Region != "" && !namePattern.MatchString(r.Region):
+		return fmt.Errorf("region=%.64q: expected a name that matches %s", r.Region, namePattern)
 	case len(r.Reason) > maxReasonLength:
 		return fmt.Errorf("reason has length=%d: expected at most %d", len(r.Reason), maxReasonLength)
 	case r.TimeoutMs < 0 || r.TimeoutMs > maxTimeout.Milliseconds():

@@ -39,7 +39,9 @@ type Status struct {
 	Leader     string `json:"leader"`
 	// Controllers is as Controller last saw them.
 	Controllers []ControllerStatus `json:"controllers,omitempty"`
-	Store       StoreStatus        `json:"store"`
+	// StandbyControllers are those of the other controller groups, which have no say while this one is in charge.
+	StandbyControllers []ControllerStatus `json:"standby_controllers,omitempty"`
+	Store              StoreStatus        `json:"store"`
 	// FormatHeld is true while an operator keeps the shards at their format versions.
 	FormatHeld bool `json:"format_held,omitempty"`
 	// Spares lists the spare nodes of the cluster file.

@@ -14,13 +14,13 @@ import (
 // buildHandler returns the routes that package adminapi documents.
 func (c *controller) buildHandler() http.Handler {
 	protected := http.NewServeMux()
-	protected.Handle("GET /v1/status", jsonhttp.Handle(c.handleStatus))
-	protected.Handle("GET /v1/events", jsonhttp.Handle(c.handleEvents))
-	protected.Handle("GET /v1/operations", jsonhttp.Handle(c.handleOperationList))
+	protected.Handle("GET /v1/status", jsonhttp.Handle(requireCharge(c, c.handleStatus)))
+	protected.Handle("GET /v1/events", jsonhttp.Handle(requireCharge(c, c.handleEvents)))
+	protected.Handle("GET /v1/operations", jsonhttp.Handle(requireCharge(c, c.handleOperationList)))
 	protected.Handle("POST /v1/operations", jsonhttp.Handle(c.handleSubmit))
-	protected.Handle("GET /v1/operations/{id}", jsonhttp.Handle(c.handleOperation))
-	protected.Handle("POST /v1/operations/{id}/cancel", jsonhttp.Handle(c.handleCancel))
-	protected.Handle("POST /v1/format-hold", jsonhttp.Handle(c.handleFormatHold))
+	protected.Handle("GET /v1/operations/{id}", jsonhttp.Handle(deferToCharge(c, c.handleOperation)))
+	protected.Handle("POST /v1/operations/{id}/cancel", jsonhttp.Handle(deferToCharge(c, c.handleCancel)))
+	protected.Handle("POST /v1/format-hold", jsonhttp.Handle(requireCharge(c, c.handleFormatHold)))
 	protected.Handle("GET /v1/identity", jsonhttp.Handle(func(request *http.Request) (adminapi.Identity, error) {
 		return getIdentity(request), nil
 	}))
@@ -95,6 +95,9 @@ func (c *controller) handleSubmit(request *http.Request) (adminapi.Operation, er
 	body, err := jsonhttp.Decode[adminapi.Request](request)
 	if err == nil && !body.DryRun {
 		err = requireOperator(request)
+	}
+	if err == nil {
+		err = c.checkAddressee(body)
 	}
 	if err != nil {
 		return adminapi.Operation{}, err

@@ -65,7 +65,7 @@ func requireOperator(request *http.Request) error {
 // findServers returns the IDs of the processes that may answer at address.
 // An old copy of the store and the cluster file can name different nodes there.
 func (c *controller) findServers(address string) []string {
-	for _, other := range c.Cluster.Controllers {
+	for _, other := range c.Cluster.ListAllControllers() {
 		if address == other.StorePeer.Address || address == other.Admin.Address {
 			return []string{other.ID}
 		}

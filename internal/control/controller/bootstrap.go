@@ -47,7 +47,7 @@ func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string
 // allocateStoreID returns a store identity that is new, and the same for every
 // leader that runs this operation.
 func (t *task) allocateStoreID(ctx context.Context) (string, error) {
-	return t.store.InitializeCluster(ctx, t.Cluster.ShardCount, formatStoreNonce(t.startedAt))
+	return t.store.InitializeCluster(ctx, t.Cluster.ShardCount, shard.AddControllerGroup(formatStoreNonce(t.startedAt), t.group))
 }
 
 func formatStoreNonce(startedAt time.Time) string { return fmt.Sprintf("%x", startedAt.UnixNano()) }

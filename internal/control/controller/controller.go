@@ -42,6 +42,12 @@ type controller struct {
 	// attempts maps each task that is within an attempt to a runningAttempt.
 	attempts sync.Map
 
+	// group is this controller's group in clusterFile. Cluster has that group selected.
+	group       string
+	clusterFile *config.Cluster
+	// groupInCharge is nil until the nodes have been polled.
+	groupInCharge atomic.Pointer[string]
+
 	self       config.Controller
 	createdAt  time.Time
 	store      *metadata.Store
@@ -71,6 +77,8 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.Cluster.CheckExposure(self.ID); err != nil {
 		return err
 	}
+	clusterFile, ownGroup := options.Cluster, options.Cluster.FindControllerGroup(self.ID)
+	options.Cluster = clusterFile.SelectControllerGroup(ownGroup)
 	listener, err := options.Network.ListenClients(self.Admin.Listen)
 	if err != nil {
 		return fmt.Errorf("listen for the admin API of controller=%s: %w", self.ID, err)
@@ -102,7 +110,7 @@ func Run(ctx context.Context, options Options) error {
 		group.Go(func() error { return member.Run(ctx) })
 	}
 	c := newController(options, self, store)
-	c.member = member
+	c.member, c.group, c.clusterFile = member, ownGroup, clusterFile
 	options.Network.ExpectServers(c.findServers)
 	group.Go(func() error { return c.serve(ctx, listener) })
 	for _, run := range []func(context.Context){
@@ -121,7 +129,7 @@ func Run(ctx context.Context, options Options) error {
 func newController(options Options, self config.Controller, store *metadata.Store) *controller {
 	nodes := nodeapi.NewClient(options.Network.HTTPClient(), options.Network.URL)
 	c := &controller{
-		Options: options, self: self, createdAt: time.Now(), store: store, nodes: nodes,
+		Options: options, clusterFile: options.Cluster, self: self, createdAt: time.Now(), store: store, nodes: nodes,
 		fleet:      newFleetReader(store, options.Cluster),
 		observer:   newObserver(nodes, options.Cluster.ID, options.Cluster.Settings.MinAckSetSize),
 		election:   &election{store: store, id: self.ID, logger: options.Logger},

@@ -12,9 +12,9 @@ import (
 
 // controlPlane is what a controller has last seen of its peers and of the store.
 type controlPlane struct {
-	controllers        []adminapi.ControllerStatus
-	formatHold         metadata.Document
-	isStoreUnreachable bool
+	controllers, standbyControllers []adminapi.ControllerStatus
+	formatHold                      metadata.Document
+	isStoreUnreachable              bool
 }
 
 func (p controlPlane) isFormatHeld() bool { return len(p.formatHold.Value) > 0 }
@@ -37,6 +37,7 @@ func (c *controller) pollControlPlane(ctx context.Context) {
 		plane := c.getControlPlane()
 		var probes sync.WaitGroup
 		probes.Go(func() { plane.controllers = c.probeControllers(ctx, c.Cluster.Controllers) })
+		probes.Go(func() { plane.standbyControllers = c.probeControllers(ctx, c.Cluster.StandbyControllers) })
 		readContext, cancel := context.WithTimeout(ctx, statusReadTimeout)
 		hold, err := c.store.ReadDocument(readContext, formatHoldKey)
 		cancel()

@@ -60,7 +60,7 @@ func (c *controller) monitor(ctx context.Context) {
 	var polledAt, prunedAt time.Time
 	for wakeup.Sleep(ctx, monitorInterval) {
 		interval := time.Duration(c.observer.countNodes()) * time.Second / maxPollRate
-		if !c.election.isLeader() {
+		if !c.election.isLeader() || c.checkInCharge() != nil {
 			memory = leaderMemory{}
 			interval = followerSlowdown * max(interval, monitorInterval)
 		}
@@ -76,6 +76,9 @@ func (c *controller) monitor(ctx context.Context) {
 		shards := c.observer.observe(ctx, stored, monitorInterval/2)
 		if err != nil {
 			inferShards(shards)
+		}
+		if c.recordGroupInCharge(shards); c.checkInCharge() != nil {
+			continue
 		}
 		c.metrics.recordPoll(c.buildStatus(shards, err == nil), time.Since(polledAt))
 		if err != nil || !c.election.isLeader() {
@@ -197,7 +200,7 @@ func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shar
 }
 
 func (c *controller) fenceReturningNode(ctx context.Context, shard planner.Shard, node topology.NodeSpec) error {
-	if !planner.MissedRecovery(shard, node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
+	if !planner.MissedRecovery(shard, node.ID) && !shard.NeedsStoreAddress(node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
 		return nil
 	}
 	status, err := c.adoptStore(ctx, node, planner.BuildAdoption(shard, node.ID))

@@ -46,8 +46,14 @@ func (c *controller) observeConfiguredNodes(ctx context.Context, current phase, 
 }
 
 func (c *controller) planRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
-	isForced := request.Kind == adminapi.KindForceFailover
 	primary, isElected := shard.FindElectedPrimary()
+	isForced := request.Kind == adminapi.KindForceFailover
+	if request.Kind == adminapi.KindFailoverRegion {
+		if err := shard.CheckRegionFailover(request); err != nil {
+			return err
+		}
+		isForced = !isElected // A shard that has kept a primary needs at most its record.
+	}
 	switch {
 	case !isForced && !planner.NeedsRecovery(shard):
 		step.State = adminapi.StateSucceeded
@@ -82,7 +88,7 @@ func (c *controller) buildRecovery(ctx context.Context, request adminapi.Request
 	marks, _ := c.store.ReadMarks(ctx, shard.ID)
 	plan, err := planner.PlanRecovery(request, shard, marks)
 	if err == nil {
-		step.Recovery, step.Changes, step.Successor = &plan.Report, planner.DescribeRecovery(shard, plan), request.To
+		step.Recovery, step.Changes, step.Successor = &plan.Report, planner.DescribeRecovery(shard, plan), plan.Target
 	}
 	return plan, err
 }
@@ -103,7 +109,7 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 		shard = t.observeConfiguredNodes(ctx, phaseApplying, shard)[0]
 	}
 	_, isElected := shard.FindElectedPrimary()
-	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && !hasRecordOf(shard, storeID) {
+	if t.step.Recovery == nil || isElected && t.request.Kind != adminapi.KindForceFailover && !hasRecordOf(shard, storeID) {
 		return t.rebuildRecord(ctx, shard, storeID)
 	}
 	return t.forceRecovery(ctx, shard, storeID)
@@ -141,6 +147,9 @@ func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID
 	err := t.store.ReplaceShard(ctx, t.step.Shard, plan.Record, plan.Layout)
 	if err == nil && plan.IsRebuild {
 		err = t.store.RaiseMarks(ctx, t.step.Shard, shard.StoredMarks{StoreID: storeID, Marks: plan.Marks})
+	}
+	if err == nil {
+		t.groupInCharge.Store(&t.group) // Until the next poll confirms it.
 	}
 	return cmp.Or(describeError(err), storedRecordDetail)
 }

@@ -60,7 +60,7 @@ func inferShards(shards []planner.Shard) (isAnyKnown bool) {
 func (c *controller) buildStatus(shards []planner.Shard, hasStore bool) adminapi.Status {
 	plane := c.getControlPlane()
 	return health.Observation{
-		Cluster: c.Cluster, ControllerID: c.self.ID, LeaderID: c.election.getLeader(), Controllers: plane.controllers,
+		Cluster: c.Cluster, ControllerID: c.self.ID, LeaderID: c.election.getLeader(), Controllers: plane.controllers, StandbyControllers: plane.standbyControllers,
 		HasStore: hasStore, IsFormatHeld: plane.isFormatHeld(), Shards: shards, Time: time.Now(), Spares: c.buildSpareView(c.completeShards(shards)),
 	}.BuildStatus()
 }

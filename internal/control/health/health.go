@@ -20,8 +20,8 @@ import (
 type Observation struct {
 	Cluster *config.Cluster
 	// ControllerID is the observer, and LeaderID the leading controller, if any.
-	ControllerID, LeaderID string
-	Controllers            []adminapi.ControllerStatus
+	ControllerID, LeaderID          string
+	Controllers, StandbyControllers []adminapi.ControllerStatus
 	// HasStore is false if the stored part of Shards is from an earlier read.
 	HasStore     bool
 	IsFormatHeld bool
@@ -35,7 +35,7 @@ type Observation struct {
 func (o Observation) BuildStatus() adminapi.Status {
 	status := adminapi.Status{
 		ClusterID: o.Cluster.ID, Controller: o.ControllerID, Leader: o.LeaderID,
-		Controllers: o.Controllers, FormatHeld: o.IsFormatHeld,
+		Controllers: o.Controllers, StandbyControllers: o.StandbyControllers, FormatHeld: o.IsFormatHeld,
 	}
 	var highestVersion shard.FormatVersion
 	for _, view := range o.Shards {

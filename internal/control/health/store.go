@@ -37,6 +37,11 @@ func (o Observation) describeStore() (store adminapi.StoreStatus, warnings []str
 			warnings = append(warnings, fmt.Sprintf("controller %s is not ready: %s", controller.ID, controller.Error))
 		}
 	}
+	for _, controller := range o.StandbyControllers {
+		if controller.Error != "" {
+			warnings = append(warnings, fmt.Sprintf("standby controller %s is not ready: %s", controller.ID, controller.Error))
+		}
+	}
 	return store, warnings
 }
 

@@ -76,9 +76,8 @@ type Options struct {
 // multi-endpoint etcd client keeps using a paused member.
 type Store struct {
 	keySpace
-	members []*grpc.ClientConn
-	// preferred is the index of the member that answered last.
-	preferred    atomic.Int32
+	options      Options
+	members      atomic.Pointer[memberSet]
 	logger       *slog.Logger
 	bootThrottle throttle
 	signer       lineage.Signer
@@ -88,6 +87,20 @@ type Store struct {
 	watchErrors sync.Map
 	// watchStarts maps the prefix of each connected watch to its watcher.connectedRevision.
 	watchStarts sync.Map
+}
+
+// memberSet has one connection to each member of a store.
+type memberSet struct {
+	connections []*grpc.ClientConn
+	// preferred is the index of the member that answered last.
+	preferred atomic.Int32
+}
+
+func (m *memberSet) close() (err error) {
+	for _, connection := range m.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
 }
 
 // Connect returns a Store without waiting for any member. It keeps a
@@ -101,16 +114,30 @@ func Connect(ctx context.Context, options Options) (*Store, error) {
 	if store.logger == nil {
 		store.logger = slog.New(slog.DiscardHandler)
 	}
-	store.preferred.Store(rand.Int32N(int32(len(options.Endpoints)))) // Spreads the fleet's watches.
-	for _, endpoint := range options.Endpoints {
-		member, err := DialMember(endpoint, options)
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("connect to store endpoint=%s: %w", endpoint, err), store.Close())
-		}
-		store.members = append(store.members, member)
-		go keepConnected(ctx, member)
+	store.options = options
+	if err := store.SetEndpoints(ctx, options.Endpoints); err != nil {
+		return nil, err
 	}
 	return store, nil
+}
+
+// SetEndpoints replaces the members. Requests in flight fail, and watches continue as after a rebuild of the store.
+// It must not run beside Close.
+func (s *Store) SetEndpoints(ctx context.Context, endpoints []string) error {
+	members := &memberSet{}
+	members.preferred.Store(rand.Int32N(int32(len(endpoints)))) // Spreads the fleet's watches.
+	for _, endpoint := range endpoints {
+		member, err := DialMember(endpoint, s.options)
+		if err != nil {
+			return errors.Join(fmt.Errorf("connect to store endpoint=%s: %w", endpoint, err), members.close())
+		}
+		members.connections = append(members.connections, member)
+		go keepConnected(ctx, member)
+	}
+	if previous := s.members.Swap(members); previous != nil {
+		return previous.close()
+	}
+	return nil
 }
 
 // DialMember returns an idle connection to the etcd member at address. Of
@@ -153,13 +180,7 @@ func keepConnected(ctx context.Context, member *grpc.ClientConn) {
 }
 
 // Close closes the connections.
-func (s *Store) Close() error {
-	var err error
-	for _, member := range s.members {
-		err = errors.Join(err, member.Close())
-	}
-	return err
-}
+func (s *Store) Close() error { return s.members.Load().close() }
 
 // transaction is an etcd transaction. It may take effect more than once, and
 // late, so one that writes must have conditions or be harmless to repeat.
@@ -173,12 +194,13 @@ type transaction struct {
 func (s *Store) commit(ctx context.Context, attempts schedule, request transaction) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	members := s.members.Load()
 	policy := hedge.Policy{
-		TargetCount: len(s.members), Preferred: &s.preferred,
+		TargetCount: len(members.connections), Preferred: &members.preferred,
 		Delay: attempts.delay, MaxAttempts: attempts.maxAttempts,
 	}
 	response, err := hedge.Do(ctx, policy, func(ctx context.Context, index int) (*clientv3.TxnResponse, error) {
-		client := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(s.members[index]), nil)
+		client := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(members.connections[index]), nil)
 		return client.Txn(ctx).If(request.conditions...).Then(request.onSuccess...).Else(request.onFailure...).Commit()
 	})
 	if err != nil {

@@ -143,7 +143,8 @@ func (w *watcher) deliver(changes update, revision int64) error {
 func (w *watcher) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
-	member := w.store.members[w.store.preferred.Load()]
+	members := w.store.members.Load()
+	member := members.connections[members.preferred.Load()]
 	silence := time.AfterFunc(w.getProbeInterval()+probeTimeout, func() {
 		cancel(fmt.Errorf("member=%s did not answer within timeout=%v", member.Target(), probeTimeout))
 	})

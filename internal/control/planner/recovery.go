@@ -38,6 +38,8 @@ type RecoveryPlan struct {
 	IsRebuild bool
 	Marks     shard.Marks
 	Report    adminapi.Recovery
+	// Target, unless empty, becomes the primary once the shard has one.
+	Target string
 	// AbandonedRule is the rule in the source's log, if the survivors cannot meet it.
 	AbandonedRule durability.Rule
 }
@@ -46,7 +48,8 @@ type RecoveryPlan struct {
 // a later one, or the last recovery has not produced a primary.
 func NeedsRecovery(shard Shard) bool {
 	return shard.CheckRecord() != nil || shard.isRecoveryUnfinished() || shard.IsLayoutOutdated() ||
-		slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord) || slices.ContainsFunc(shard.Layout.ListNodes(), shard.hasUnrecordedHistory)
+		slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord) || slices.ContainsFunc(shard.Layout.ListNodes(), shard.hasUnrecordedHistory) ||
+		slices.ContainsFunc(shard.Layout.ListNodes(), shard.followsOtherGroup)
 }
 
 // isRecoveryUnfinished reports whether the record is that of a recovery that has not published a primary.
@@ -138,6 +141,9 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	}
 	status := shardView.Health[source.ID].Status
 	plan := RecoveryPlan{Report: shardView.assessLoss(source.ID, marks)}
+	if plan.Target, err = shardView.chooseRecoveryTarget(request, source); err != nil {
+		return plan, err
+	}
 	plan.Report.Revocation = shardView.assessRevocation(plan.Report, request.ConfirmStopped)
 	epoch, format := shardView.Record.Epoch, shardView.Layout.FormatVersion
 	for _, health := range shardView.Health {
@@ -158,7 +164,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	if request.Rule != "" {
 		shardView.Layout.Rule = request.Rule
 	} else if rule := shardView.getLoggedRule(source.ID); rule != "" && rule != shardView.Layout.Rule {
-		switch err := shardView.checkRuleIsMet(rule, source, request.To); {
+		switch err := shardView.checkRuleIsMet(rule, source, plan.Target); {
 		case err == nil:
 			shardView.Layout.Rule = rule
 		case request.AcceptDataLoss || request.DryRun:
@@ -178,15 +184,18 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 			shardView.Layout.MarkUnfenced(node)
 		}
 	}
-	if err := shardView.checkRuleIsMet(shardView.Layout.Rule, source, request.To); err != nil {
+	if err := shardView.checkRuleIsMet(shardView.Layout.Rule, source, plan.Target); err != nil {
 		return plan, err
 	}
 	// A preview without consent describes this refusal, beside the writes that may be lost.
 	if err := checkRevocation(plan.Report.Revocation); err != nil && request.AcceptDataLoss {
 		return plan, err
 	}
-	if err := shardView.replaceVoters(source, request.To); err != nil {
+	if err := shardView.replaceVoters(source, plan.Target); err != nil {
 		return plan, err
+	}
+	if request.Kind == adminapi.KindFailoverRegion {
+		shardView.Layout.PrimaryRegion = request.Region
 	}
 	shardView.Layout.RecoveryEpoch, shardView.Layout.FormatVersion, shardView.Layout.Paused = epoch, format, false
 	plan.Layout = buildTree(shardView, func(id string) bool { return shardView.Health[id].Reachable })

@@ -154,7 +154,7 @@ func Attach(directory string) (*Cluster, error) {
 	}
 	httpTransport := network.WithBasicAuth(c.Network.HTTPClient().Transport, config.DefaultOperator, c.ReadPassword(config.DefaultOperator))
 	adminOptions := adminapi.Options{HTTPClient: &http.Client{Transport: httpTransport}}
-	for _, controller := range c.Config.Controllers {
+	for _, controller := range c.Config.ListAllControllers() {
 		adminOptions.URLs = append(adminOptions.URLs, c.Network.URL(controller.Admin.Address))
 	}
 	c.Admin = adminapi.NewClient(adminOptions)

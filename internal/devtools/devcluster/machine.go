@@ -46,7 +46,7 @@ func StartMachine(options MachineOptions) (*Machine, error) {
 	if s.cluster, err = config.Load(filepath.Join(s.directory, config.FileName)); err != nil {
 		return nil, err
 	}
-	for _, controller := range s.cluster.Controllers {
+	for _, controller := range s.cluster.ListAllControllers() {
 		s.children = append(s.children, s.newChild(controller.Process, KindController))
 	}
 	for _, process := range s.cluster.ListNodeProcesses() {

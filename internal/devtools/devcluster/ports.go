@@ -45,7 +45,7 @@ func formatAddress(port int) string {
 }
 
 func countPorts(cluster *config.Cluster) int {
-	return 3*(len(cluster.Nodes)+len(cluster.SpareNodes)) + 4*len(cluster.Controllers)
+	return 3*(len(cluster.Nodes)+len(cluster.SpareNodes)) + 4*len(cluster.ListAllControllers())
 }
 
 // assignPorts gives out consecutive ports, starting with the nodes' client ports.
@@ -69,11 +69,13 @@ func assignPorts(cluster *config.Cluster, basePort int) error {
 	for index := range cluster.Nodes {
 		cluster.Nodes[index].Client = allocate()
 	}
-	for index := range cluster.Controllers {
-		controller := &cluster.Controllers[index]
+	assignControllerPorts := func(controller *config.Controller) {
 		controller.Admin, controller.StoreClient = allocate(), allocate()
 		// The supervisor's store proxy listens on the advertised address.
 		controller.StorePeer = config.Endpoint{Address: allocate().Address, Listen: allocate().Listen}
+	}
+	for index := range cluster.Controllers {
+		assignControllerPorts(&cluster.Controllers[index])
 	}
 	for index := range cluster.Nodes {
 		cluster.Nodes[index].Peer, cluster.Nodes[index].Admin = allocate(), allocate()
@@ -81,6 +83,9 @@ func assignPorts(cluster *config.Cluster, basePort int) error {
 	for index := range cluster.SpareNodes {
 		spare := &cluster.SpareNodes[index]
 		spare.Client, spare.Peer, spare.Admin = allocate(), allocate(), allocate()
+	}
+	for index := range cluster.StandbyControllers {
+		assignControllerPorts(&cluster.StandbyControllers[index])
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (s *supervisor) startStoreProxy(target config.Controller) error {
 		})
 	}
 	proxies := make(map[string]http.Handler)
-	for _, source := range s.cluster.Controllers {
+	for _, source := range s.cluster.ListAllControllers() {
 		network, err := newNetwork(source.Process)
 		if err != nil {
 			return err

@@ -118,7 +118,7 @@ func (s *supervisor) start() error {
 	if err := s.prepareDirectory(); err != nil {
 		return err
 	}
-	for _, controller := range s.cluster.Controllers {
+	for _, controller := range s.cluster.ListAllControllers() {
 		s.children = append(s.children, s.newChild(controller.Process, KindController))
 		if controller.StorePeer.Address != controller.StorePeer.Listen {
 			if err := s.startStoreProxy(controller); err != nil {

@@ -16,7 +16,7 @@ const (
 	// TopologySmall has 5 voters in zones home-a, home-b and home-c (2/2/1),
 	// and 1 relay and 2 readers in region east.
 	TopologySmall = "small"
-	// TopologyFull has the same voters, and 2 relays and 10 readers in each of
+	// TopologyFull has the same voters, and 2 relays, 10 readers and a standby controller in each of
 	// the regions east and west.
 	TopologyFull = "full"
 	// TopologyRegions has the rule region_majority, and 5 voters (2/2/1) and 3 controllers
@@ -48,6 +48,8 @@ type Zone struct {
 	RelayCount      int    `yaml:"relays"`
 	ReaderCount     int    `yaml:"readers"`
 	ControllerCount int    `yaml:"controllers"`
+	// StandbyControllerCount is for a region without controllers.
+	StandbyControllerCount int `yaml:"standby_controllers"`
 }
 
 // LoadTopology returns the built-in topology with the given name, or else the
@@ -71,6 +73,9 @@ func LoadTopology(nameOrPath string) (Topology, error) {
 		topology.Regions = []Region{home, newDistantRegion("east", 70*time.Millisecond, 1, 2)}
 	case TopologyFull:
 		topology.Regions = []Region{home, newDistantRegion("east", 70*time.Millisecond, 2, 5), newDistantRegion("west", 140*time.Millisecond, 2, 5)}
+		for _, region := range topology.Regions[1:] {
+			region.Zones[0].StandbyControllerCount = 1
+		}
 	case TopologyRegions:
 		topology.Rule, topology.Regions = durability.RegionMajority, []Region{
 			newNearbyRegion("home", Zone{VoterCount: 1}), newNearbyRegion("east", Zone{VoterCount: 1}), newNearbyRegion("west", Zone{ReaderCount: 1}),
@@ -112,7 +117,7 @@ func (t Topology) validate() error {
 				return fmt.Errorf("%s.zones[%d].name=%q: expected a unique name", key, zoneIndex, zone.Name)
 			}
 			isTaken[zone.Name] = true
-			if count := min(zone.VoterCount, zone.RelayCount, zone.ReaderCount, zone.ControllerCount); count < 0 {
+			if count := min(zone.VoterCount, zone.RelayCount, zone.ReaderCount, zone.ControllerCount, zone.StandbyControllerCount); count < 0 {
 				return fmt.Errorf("%s.zones[%d] has a count of %d: expected at least 0", key, zoneIndex, count)
 			}
 		}
@@ -129,7 +134,7 @@ func (t Topology) buildGeography() emulation.Geography {
 }
 
 // addProcesses fills in the cluster's rule, and its controllers and nodes without addresses.
-// Controllers are c1, c2...; nodes are s0-voter1, s0-relay1, s0-reader1...;
+// Controllers are c1, c2... and standby1...; nodes are s0-voter1, s0-relay1, s0-reader1...;
 // hosts are home-a1, home-a2..., each with one node of every shard.
 func (t Topology) addProcesses(cluster *config.Cluster) {
 	cluster.Rule = cmp.Or(t.Rule, cluster.Rule)
@@ -153,6 +158,10 @@ func (t Topology) addProcesses(cluster *config.Cluster) {
 			addNodes(shard.RoleReader, zone.ReaderCount)
 			for range zone.ControllerCount {
 				cluster.Controllers = append(cluster.Controllers, config.Controller{Process: newProcess(fmt.Sprint("c", len(cluster.Controllers)+1))})
+			}
+			for range zone.StandbyControllerCount {
+				id := fmt.Sprint("standby", len(cluster.StandbyControllers)+1)
+				cluster.StandbyControllers = append(cluster.StandbyControllers, config.Controller{Process: newProcess(id)})
 			}
 		}
 	}

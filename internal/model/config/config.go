@@ -33,6 +33,8 @@ type Cluster struct {
 	// When it is empty, every controller embeds an etcd member.
 	ExternalStore []string     `yaml:"external_store,omitempty"`
 	Controllers   []Controller `yaml:"controllers"`
+	// StandbyControllers take over if the region of Controllers is lost. Those of one region share a store of their own.
+	StandbyControllers []Controller `yaml:"standby_controllers,omitempty"`
 	// Hosts is empty after Load.
 	Hosts []Host `yaml:"hosts,omitempty"`
 	Nodes []Node `yaml:"nodes,omitempty"`
@@ -194,7 +196,7 @@ func (c *Cluster) FindNode(id string) (Node, error) {
 
 // FindController returns the controller with the given id.
 func (c *Cluster) FindController(id string) (Controller, error) {
-	for _, controller := range c.Controllers {
+	for _, controller := range c.ListAllControllers() {
 		if controller.ID == id {
 			return controller, nil
 		}
@@ -215,7 +217,7 @@ func (c *Cluster) FindProcess(id string) (Process, error) {
 // ListProcesses returns the controllers, then the nodes.
 func (c *Cluster) ListProcesses() []Process {
 	processes := make([]Process, 0, len(c.Controllers)+len(c.Nodes))
-	for _, controller := range c.Controllers {
+	for _, controller := range c.ListAllControllers() {
 		processes = append(processes, controller.Process)
 	}
 	return append(processes, c.ListNodeProcesses()...)
@@ -233,11 +235,10 @@ func (c *Cluster) ListNodeProcesses() []Process {
 	return processes
 }
 
-// ListControllerIDs returns the id of every controller.
-func (c *Cluster) ListControllerIDs() []string {
-	ids := make([]string, len(c.Controllers))
-	for index, controller := range c.Controllers {
-		ids[index] = controller.ID
+// ListControllerIDs returns the ids of ListAllControllers.
+func (c *Cluster) ListControllerIDs() (ids []string) {
+	for _, controller := range c.ListAllControllers() {
+		ids = append(ids, controller.ID)
 	}
 	return ids
 }
@@ -281,6 +282,9 @@ func (c *Cluster) resolvePaths(baseDirectory string) {
 	c.Security.TLSDirectory = resolve(c.Security.TLSDirectory)
 	for index := range c.Controllers {
 		resolveProcess(&c.Controllers[index].Process)
+	}
+	for index := range c.StandbyControllers {
+		resolveProcess(&c.StandbyControllers[index].Process)
 	}
 	for index := range c.Nodes {
 		resolveProcess(&c.Nodes[index].Process)

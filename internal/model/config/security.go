@@ -112,14 +112,19 @@ func (c *Cluster) listListeners() []listener {
 		missingOperators = "security.operators"
 	}
 	var listeners []listener
-	for index := range c.Controllers {
-		controller, key := &c.Controllers[index], fmt.Sprintf("controllers[%d]", index)
+	addController := func(key string, controller *Controller) {
 		listeners = append(listeners, listener{key + ".admin", &controller.Process, &controller.Admin, missingOperators})
 		if len(c.ExternalStore) == 0 {
 			listeners = append(listeners,
 				listener{key + ".store_client", &controller.Process, &controller.StoreClient, ""},
 				listener{key + ".store_peer", &controller.Process, &controller.StorePeer, ""})
 		}
+	}
+	for index := range c.Controllers {
+		addController(fmt.Sprintf("controllers[%d]", index), &c.Controllers[index])
+	}
+	for index := range c.StandbyControllers {
+		addController(fmt.Sprintf("standby_controllers[%d]", index), &c.StandbyControllers[index])
 	}
 	addNode := func(key string, process *Process, client, peer, admin *Endpoint) {
 		listeners = append(listeners,

@@ -64,6 +64,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	for index, controller := range c.Controllers {
 		v.checkProcess(fmt.Sprintf("controllers[%d]", index), controller.Process)
 	}
+	v.checkStandbyControllers(c)
 	for index, node := range c.Nodes {
 		v.checkNode(c.getNodeKey(index), node, c.ShardCount)
 	}

@@ -140,7 +140,7 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 	if cmp.Or(err, c.checkGeneration(o.request, plan)) != nil || planner.DescribeShortfall(*o.step.Recovery, plan.Report) != "" {
 		return
 	}
-	o.step.Recovery = &plan.Report
+	o.step.Recovery, o.step.Successor = &plan.Report, plan.Target
 	plan.Record.StoreID = o.storeID
 	plan.Record.Epoch += gtid.Epoch(c.random.Uint32()) // This stands for gtid.DrawOriginOffset, which has no seed.
 	plan.Record.PrimaryEpoch = plan.Record.Epoch

@@ -92,7 +92,11 @@ func (c *controller) startSpare() *topology.NodeSpec {
 
 func (s *simulation) forceFailover() {
 	target := drawElement(s.random, "", "", drawElement(s.random, s.nodes...).id)
-	s.controller.submitWithOptionalConfirmation(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), To: target, AcceptDataLoss: true})
+	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), To: target, AcceptDataLoss: true}
+	if target != "" && s.findNode(target).index%2 == 1 {
+		request = adminapi.Request{Kind: adminapi.KindFailoverRegion, Region: s.findNode(target).region, AcceptDataLoss: true}
+	}
+	s.controller.submitWithOptionalConfirmation(request)
 }
 
 // submitWithOptionalConfirmation submits a recovery without a confirmation, and mostly repeats a refused one with an unchecked confirmation.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.com/cascade/internal/model/config"
@@ -34,9 +35,9 @@ func ParseMachine(text string) (Machine, error) {
 
 // Layout is a uniform deployment: each machine of a role runs one node of every shard.
 type Layout struct {
-	ShardCount  int
-	Machines    map[shard.Role][]Machine
-	Controllers []Machine
+	ShardCount                      int
+	Machines                        map[shard.Role][]Machine
+	Controllers, StandbyControllers []Machine
 	// Spares each get a spare node for every shard, and config.DefaultSpareReplicaCount at least.
 	Spares   []Machine
 	BasePort int
@@ -52,7 +53,7 @@ func (l Layout) BuildCluster() *config.Cluster {
 	cluster.ID, cluster.ShardCount = GenerateClusterID("cascade"), l.ShardCount
 
 	controllerPortCounts := make(map[string]int)
-	for index, machine := range l.Controllers {
+	for index, machine := range slices.Concat(l.Controllers, l.StandbyControllers) {
 		allocate := func() config.Endpoint {
 			controllerPortCounts[machine.Address]++
 			return config.NewHostEndpoint(machine.Address, l.BasePort+controllerPortOffset+controllerPortCounts[machine.Address]-1)
@@ -63,6 +64,7 @@ func (l Layout) BuildCluster() *config.Cluster {
 		}
 		cluster.Controllers = append(cluster.Controllers, config.Controller{Process: process, Admin: allocate(), StoreClient: allocate(), StorePeer: allocate()})
 	}
+	cluster.Controllers, cluster.StandbyControllers = slices.Clip(cluster.Controllers[:len(l.Controllers)]), cluster.Controllers[len(l.Controllers):]
 	hosts, spareHosts := l.buildHosts()
 	cluster.SpareHosts = spareHosts
 	if l.IsByHost {

@@ -16,8 +16,10 @@ const probeTimeout = 5 * time.Second
 // observation describes the cluster's processes at one time.
 type observation struct {
 	controllers []adminapi.ControllerStatus
-	shards      []adminapi.ShardStatus
-	processes   map[string]process
+	// groups has the group of each controller.
+	groups    map[string]string
+	shards    []adminapi.ShardStatus
+	processes map[string]process
 }
 
 // process is what a rollout needs to know of a controller or a node.
@@ -28,7 +30,7 @@ type process struct {
 }
 
 func (r Rollout) observeCluster(ctx context.Context) (observation, error) {
-	current := observation{processes: map[string]process{}}
+	current := observation{groups: map[string]string{}, processes: map[string]process{}}
 	for _, controller := range r.Controllers {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		status := adminapi.ProbeController(probeContext, r.HTTPClient, controller.ID, controller.URL+"/readyz")
@@ -37,6 +39,7 @@ func (r Rollout) observeCluster(ctx context.Context) (observation, error) {
 		if status.Error != "" {
 			observed.failure = fmt.Errorf("controller=%s is not ready: %s", controller.ID, status.Error)
 		}
+		current.groups[controller.ID] = controller.Group
 		current.controllers, current.processes[controller.ID] = append(current.controllers, status), observed
 	}
 	status, err := r.Admin.GetStatus(ctx)
@@ -84,10 +87,13 @@ func (o observation) checkRunning(steps ...Step) error {
 // shard can commit without them is for the drain to decide.
 func (o observation) checkSafety(step Step) error {
 	if step.Kind == KindController {
-		ready := slices.DeleteFunc(slices.Clone(o.controllers), func(controller adminapi.ControllerStatus) bool { return controller.Error != "" })
-		if len(step.IDs) > 0 && len(ready) < len(o.controllers) && 2*(len(ready)-1) <= len(o.controllers) {
+		group := slices.DeleteFunc(slices.Clone(o.controllers), func(controller adminapi.ControllerStatus) bool {
+			return len(step.IDs) == 0 || o.groups[controller.ID] != o.groups[step.IDs[0]]
+		})
+		ready := slices.DeleteFunc(slices.Clone(group), func(controller adminapi.ControllerStatus) bool { return controller.Error != "" })
+		if len(ready) < len(group) && 2*(len(ready)-1) <= len(group) {
 			return fmt.Errorf("only %d of %d controllers are ready, so a majority needs controller=%s; start the others, or pass --only node",
-				len(ready), len(o.controllers), step.IDs[0])
+				len(ready), len(group), step.IDs[0])
 		}
 		return nil
 	}

@@ -63,8 +63,8 @@ func (s Step) String() string {
 	return fmt.Sprintf("%s %s on %s", s.Kind, strings.Join(s.IDs, " "), s.Host)
 }
 
-// Controller locates one controller.
-type Controller struct{ ID, Host, URL string }
+// Controller locates one controller. Those of one Group share a store.
+type Controller struct{ ID, Group, Host, URL string }
 
 // Rollout describes a rolling restart.
 type Rollout struct {
