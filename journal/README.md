@@ -79,6 +79,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 - [Operations as pure stages](operations.md)
 - [Spare hosts and automatic replacement](spare-hosts.md)
+- [Standby controllers](standby-controllers.md)
 - [One verdict on health](health.md)
 - [What status may claim](unknown-status.md)
 - [Keeping etcd off the failover's critical path](store-client.md)
