@@ -57,7 +57,9 @@ func TestRegionFailoverKeepsWritesOfThirdRegionAndRestartsNoSurvivor(t *testing.
 	h.expectRefusal("failover-region east --accept-data-loss --confirm-stopped home-a", "may still")
 	h.run("failover-region east --dry-run", "may be lost", "continue from s0-relay2")
 	h.run(failoverToEast + " --no-wait --id failover")
-	h.waitForNode("s0-relay2", "is fenced", func(status nodeapi.NodeStatus) bool { return shard.GetControllerGroup(status.Durable.StoreID) == "east" })
+	h.waitForNode("s0-relay2", "is fenced", func(status nodeapi.NodeStatus) bool {
+		return shard.GetControllerGroup(status.Durable.StoreID) == "east"
+	})
 	h.check(h.Heal())
 	h.run("operations wait failover")
 	h.expectPrimaries("east", "standby1")
