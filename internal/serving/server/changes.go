@@ -74,7 +74,8 @@ func runChanges(c *connection, operands [][]byte) {
 	waitForChanges(c, request, timeout)
 	progress := c.router.getProgress()
 	// A primary that is cut off keeps its role, so it needs this check too.
-	if !c.router.checkReadable(time.Now()) {
+	readAt := time.Now()
+	if !c.router.checkReadable(readAt) {
 		return
 	}
 	commit := max(progress.Commit, options.Engine.AppliedSequence())
@@ -88,6 +89,7 @@ func runChanges(c *connection, operands [][]byte) {
 	switch {
 	case errors.Is(err, changefeed.ErrPurged):
 		c.router.refuse("token", errorcode.Purged, "%v", err)
+	case errors.Is(err, changefeed.ErrForeignToken) && request.After != nil && !c.router.checkMayDeny(*request.After, readAt):
 	case errors.Is(err, changefeed.ErrForeignToken), errors.Is(err, changefeed.ErrAmbiguousToken):
 		c.router.refuse("token", errorcode.BadToken, "%v", err)
 	case errors.Is(err, changefeed.ErrBehind):

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -90,6 +92,22 @@ func TestTokenIsCheckedAgainstHistory(t *testing.T) {
 		for _, exchange := range exchanges {
 			c.send("FCALL_RO readafter 1 {a} " + exchange[0] + " GET {a}").expectReplies(exchange[1])
 		}
+	})
+}
+
+// The replica's last transactions may be those that a forced failover has lost.
+func TestOnlyCurrentReplicaDeniesTokenOfLaterGeneration(t *testing.T) {
+	runReplica(t, func(f *fixture) {
+		c, token := f.connect(), gtid.Token{Shard: 1, GTID: gtid.GTID{Epoch: gtid.Epoch(2).NextGeneration(), Sequence: 2}}
+		time.Sleep(time.Millisecond)
+		c.send(fmt.Sprintf("READAFTER {a} %s GET {a}", token))
+		time.Sleep(tokenTimeout)
+		c.expectReplies("-STALE")
+
+		c.send(fmt.Sprintf("READAFTER {a} %s GET {a}", token))
+		time.Sleep(tokenTimeout / 2)
+		f.Update(func(progress *shard.Progress) { progress.CurrentAt = time.Now() })
+		c.expectReplies("-ERR token=" + token.String() + " is not in this shard's history")
 	})
 }
 

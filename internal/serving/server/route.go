@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
@@ -18,6 +19,9 @@ import (
 
 // tokenTimeout is how long READAFTER waits for its token.
 const tokenTimeout = time.Second
+
+// currencyPollInterval paces the wait of checkMayDeny.
+const currencyPollInterval = 5 * time.Millisecond
 
 // router decides where a connection's calls run: on another shard, on this
 // replica's committed state, or through the executor.
@@ -222,10 +226,31 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		return false
 	}
 	if !history.MayContain(token.GTID) {
-		r.refuse("token", errorcode.Generic, "token=%s is not in this shard's history", token)
+		if r.checkMayDeny(token.GTID, receivedAt) {
+			r.refuse("token", errorcode.Generic, "token=%s is not in this shard's history", token)
+		}
 		return false
 	}
 	return true
+}
+
+// checkMayDeny reports whether this node may call id foreign, and otherwise replies. An id of a later generation may be
+// from a forced failover that has replaced this node's history, unless the node has been current since receivedAt.
+func (r *router) checkMayDeny(id gtid.GTID, receivedAt time.Time) bool {
+	last := r.server.options.Engine.Applied().History.Last()
+	if id.Epoch.Generation() <= last.Epoch.Generation() {
+		return true
+	}
+	r.pipeline.detach()
+	ctx, cancel := context.WithDeadline(r.ctx, receivedAt.Add(tokenTimeout))
+	defer cancel()
+	for isWaiting := true; isWaiting; isWaiting = wakeup.Sleep(ctx, currencyPollInterval) {
+		if progress := r.server.executor.Progress(); progress.Readable && !progress.CurrentAt.Before(receivedAt) {
+			return true
+		}
+	}
+	r.refuse("stale", errorcode.Stale, "gtid=%s may follow a forced failover that this node has missed; applied_gtid=%s", id, last)
+	return false
 }
 
 // checkReadable reports whether this replica's committed prefix is recent enough
