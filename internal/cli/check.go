@@ -21,6 +21,8 @@ import (
 const checkHelp = `Send payments and reads to every node, record each request and reply, and check
 the record against the promises of docs/guarantees.md. Inject faults meanwhile by
 any means, and end them before --duration does. An interrupt ends the load early.
+With two or more shards and no --payment-retention, it also pays between them, and
+checks that money is conserved.
 
 The exit status is 0 if all promises held. The run leaves its payments behind,
 under a new hash tag {check-...}.`
@@ -165,6 +167,9 @@ func (c *checkCommand) recordShards(command *cobra.Command) ([]*checker.Record, 
 	}
 	if len(c.shards) == 0 || slices.Min(c.shards) < 0 || slices.Max(c.shards) >= len(status.Shards) {
 		return nil, fmt.Errorf("cannot check shards=%v of a cluster with shard_count=%d", c.shards, len(status.Shards))
+	}
+	if len(c.shards) > 1 {
+		c.options.PayeeShards = c.shards
 	}
 	if c.options.Seed == 0 {
 		c.options.Seed = rand.Uint64()

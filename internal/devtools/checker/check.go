@@ -41,6 +41,8 @@ const (
 	PromiseOrder Promise = "order"
 	// PromiseGateway says that a gateway returns errors only in an outage, and drops the requests of a client that has disconnected.
 	PromiseGateway Promise = "gateway"
+	// PromiseConservation says that the debit of a payment between shards is credited or refunded exactly once, as its replies say, without the client.
+	PromiseConservation Promise = "conservation"
 	// PromiseExpiry says that no payment expires early, and that expiry is final.
 	PromiseExpiry Promise = "expiry"
 )
@@ -77,6 +79,8 @@ type Report struct {
 	Counts map[Kind]map[Outcome]int `json:"counts"`
 	// RouteCounts holds the same by route and outcome.
 	RouteCounts map[Route]map[Outcome]int `json:"route_counts"`
+	// CrossShardCounts holds the attempts of payments between shards by outcome.
+	CrossShardCounts map[Outcome]int `json:"cross_shard_counts,omitempty"`
 	// ExpiredCount counts the attempts of payments that got EXPIRED.
 	ExpiredCount int `json:"expired_attempts"`
 	// Primaries holds the node that acknowledged writes in each epoch.
@@ -124,6 +128,7 @@ func Check(record *Record, limits Limits) *Report {
 	c.checkAbandonedPayments()
 	c.checkGatewayErrors()
 	c.checkExpiry()
+	c.checkCrossShard()
 	return c.Report
 }
 
@@ -206,6 +211,9 @@ func (r *Report) String() string {
 		if counts := r.RouteCounts[route]; counts != nil {
 			fmt.Fprintf(&text, "  route %s: %s\n", route, strings.TrimPrefix(fmt.Sprint(counts), "map"))
 		}
+	}
+	if r.CrossShardCounts != nil {
+		fmt.Fprintf(&text, "  attempts of payments between shards: %s\n", strings.TrimPrefix(fmt.Sprint(r.CrossShardCounts), "map"))
 	}
 	fmt.Fprintf(&text, "  change feed: %d transactions received\n", r.FeedChangeCount)
 	fmt.Fprintf(&text, "  primaries by epoch: %s\n  longest write gaps:", strings.TrimPrefix(fmt.Sprint(r.Primaries), "map"))

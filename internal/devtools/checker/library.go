@@ -26,16 +26,21 @@ func (r *Recorder) newLibraries() map[string]goredis.UniversalClient {
 	options, libraries := &r.options, map[string]goredis.UniversalClient{}
 	disableLibraryLog()
 	if options.HasStockClients {
-		cluster := &goredis.ClusterOptions{TLSConfig: options.TLS, Username: options.Username, Password: options.Password}
-		for _, node := range options.Nodes {
-			cluster.Addrs = append(cluster.Addrs, node.Address)
-		}
-		libraries["cluster"] = goredis.NewClusterClient(cluster)
+		libraries["cluster"] = r.newClusterLibrary()
 	}
 	for _, address := range options.Gateways {
 		libraries[address] = goredis.NewClient(&goredis.Options{Addr: address, Username: options.Username, Password: options.Password})
 	}
 	return libraries
+}
+
+func (r *Recorder) newClusterLibrary() goredis.UniversalClient {
+	disableLibraryLog()
+	cluster := &goredis.ClusterOptions{TLSConfig: r.options.TLS, Username: r.options.Username, Password: r.options.Password}
+	for _, node := range r.options.Nodes {
+		cluster.Addrs = append(cluster.Addrs, node.Address)
+	}
+	return goredis.NewClusterClient(cluster)
 }
 
 // runLibrary records calls of library until ctx ends, and closes it.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,11 @@ func ReadBack(ctx context.Context, options Options, record *Record) error {
 	for index, payment := range record.Payments {
 		record.Payments[index] = Payment{Terms: payment.Terms, Outcome: OutcomeAbsent}
 	}
+	for _, payment := range cmp.Or(record.CrossShard, new(CrossShardRecord)).Payments {
+		for index := range payment.Legs {
+			payment.Legs[index].Outcome, payment.Legs[index].Token = OutcomeAbsent, ""
+		}
+	}
 	reads, isListed := []Operation{{Kind: KindReadCounters}}, map[int]bool{}
 	for _, operation := range record.Operations {
 		r.connectionCount.Store(max(r.connectionCount.Load(), int64(operation.Connection)))
@@ -71,6 +77,11 @@ func (r *Recorder) readWrites(ctx context.Context) error {
 		return fmt.Errorf("read back the writes of shard=%d: %w", r.options.Shard, err)
 	}
 	r.record.restoreExpiredPayments(r.Elapsed())
+	if r.record.CrossShard != nil {
+		if err := r.readCrossShardState(ctx, r.record.CrossShard); err != nil {
+			return fmt.Errorf("read back the payments from shard=%d to other shards: %w", r.options.Shard, err)
+		}
+	}
 	return nil
 }
 

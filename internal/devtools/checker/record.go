@@ -222,6 +222,8 @@ type Record struct {
 	Feeds         []FeedRun   `json:"feeds,omitempty"`
 	// PlainWriteCounts holds how often each plain write has executed.
 	PlainWriteCounts []int64 `json:"plain_write_counts,omitempty"`
+	// CrossShard is nil without Options.PayeeShards.
+	CrossShard *CrossShardRecord `json:"cross_shard,omitempty"`
 	// UnverifiedNodes did not serve the last acknowledged write after the load.
 	UnverifiedNodes []string `json:"unverified_nodes,omitempty"`
 }
@@ -275,6 +277,9 @@ func (r *Record) validate() error {
 		if operation.Kind == KindPlainWrite && (operation.PlainWrite < 0 || operation.PlainWrite >= len(r.PlainWriteCounts)) {
 			return fmt.Errorf("operation=%d has plain_write=%d; expected less than %d", index, operation.PlainWrite, len(r.PlainWriteCounts))
 		}
+	}
+	if r.CrossShard != nil {
+		return r.CrossShard.validate()
 	}
 	return nil
 }

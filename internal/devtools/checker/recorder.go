@@ -58,6 +58,8 @@ type Options struct {
 	HasStockClients bool
 	// Gateways holds the addresses of gateways without TLS, each of which gets further clients.
 	Gateways []string
+	// PayeeShards, unless empty, adds payments between slots to accounts of these shards. They need format version 5, and no expiry.
+	PayeeShards []int
 	// PaymentRetention is the least age at which a payment may expire, or 0 if none may.
 	PaymentRetention time.Duration
 }
@@ -97,6 +99,14 @@ func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
 	if err := r.createAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("create accounts in shard=%d: %w", options.Shard, err)
 	}
+	var crossShard *crossShardLoad
+	if len(options.PayeeShards) > 0 && r.workload.hasAtomic && !r.workload.hasExpiry {
+		crossShard = newCrossShardLoad(r)
+		if err := crossShard.openAccounts(ctx); err != nil {
+			return nil, fmt.Errorf("create the payees of shard=%d: %w", options.Shard, err)
+		}
+		r.record.CrossShard = crossShard.record
+	}
 	r.record.Load.Start = r.Elapsed()
 	ctx, r.stopClients = context.WithCancel(context.WithoutCancel(ctx))
 	for _, client := range append(r.newClients(), r.newRelayedClients()...) {
@@ -104,6 +114,11 @@ func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
 	}
 	for name, library := range r.newLibraries() {
 		r.clients.Go(func() { r.runLibrary(ctx, name, library) })
+	}
+	if crossShard != nil {
+		for _, library := range r.newLibraries() {
+			r.clients.Go(func() { crossShard.run(ctx, library) })
+		}
 	}
 	for _, consumer := range r.consumers {
 		r.clients.Go(func() { consumer.run(ctx, maxSequence) })
