@@ -6,18 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"example.com/cascade/client"
 )
 
-const maxBodySize = 4 << 10
+const (
+	maxBodySize    = 4 << 10
+	paymentTimeout = 2 * time.Second
+)
 
 // endpoint returns the value to send as JSON.
 type endpoint func(request *http.Request) (any, error)
 
-func newHandler(l *ledger, declines *declineCounter) http.Handler {
+func newHandler(l *ledger) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("PUT /accounts/{book}/{name}", endpoint(func(request *http.Request) (any, error) {
+	mux.Handle("PUT /accounts/{name}", endpoint(func(request *http.Request) (any, error) {
 		var body struct{ Balance int64 }
 		if err := decodeBody(request, &body); err != nil {
 			return nil, err
@@ -31,32 +35,26 @@ func newHandler(l *ledger, declines *declineCounter) http.Handler {
 			return nil, err
 		}
 		p.ID = request.PathValue("id")
-		return l.submitPayment(request.Context(), p)
+		ctx, cancel := context.WithTimeout(request.Context(), paymentTimeout)
+		defer cancel()
+		return l.submitPayment(ctx, p)
 	}))
-	mux.Handle("GET /accounts/{book}/{name}/balance", newReadEndpoint(l.getBalance))
-	mux.Handle("GET /accounts/{book}/{name}/statement", newReadEndpoint(l.getStatement))
-	mux.Handle("GET /accounts/{book}/{name}/declines", endpoint(func(request *http.Request) (any, error) {
-		return declines.getCount(parseAccount(request)), nil
-	}))
-	return http.MaxBytesHandler(mux, maxBodySize)
-}
-
-// newReadEndpoint passes on the optional query parameter "token".
-func newReadEndpoint[T any](read func(context.Context, account, client.Token) (T, error)) endpoint {
-	return func(request *http.Request) (result any, err error) {
+	mux.Handle("GET /accounts/{name}/balance", endpoint(func(request *http.Request) (result any, err error) {
 		var token client.Token
 		if text := request.FormValue("token"); text != "" {
 			if token, err = client.ParseToken(text); err != nil {
 				return nil, fmt.Errorf("%w: %w", errInvalid, err)
 			}
 		}
-		return read(request.Context(), parseAccount(request), token)
-	}
+		return l.getBalance(request.Context(), parseAccount(request), token)
+	}))
+	mux.Handle("GET /accounts/{name}/statement", endpoint(func(request *http.Request) (any, error) {
+		return l.getStatement(request.Context(), parseAccount(request))
+	}))
+	return http.MaxBytesHandler(mux, maxBodySize)
 }
 
-func parseAccount(request *http.Request) account {
-	return account{Book: request.PathValue("book"), Name: request.PathValue("name")}
-}
+func parseAccount(request *http.Request) account { return account(request.PathValue("name")) }
 
 func decodeBody(request *http.Request, body any) error {
 	if err := json.NewDecoder(request.Body).Decode(body); err != nil {
@@ -81,6 +79,8 @@ func getStatusCode(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, errUnknownAccount):
 		return http.StatusNotFound
+	case errors.Is(err, client.ErrPending):
+		return http.StatusAccepted
 	case errors.Is(err, client.ErrDeclined):
 		return http.StatusPaymentRequired
 	case errors.Is(err, client.ErrConflict):

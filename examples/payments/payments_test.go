@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -20,63 +20,53 @@ import (
 	"example.com/cascade/internal/model/config"
 )
 
-var books = []string{"eu", "us"}
-
-// crashingDatabase fails every write after the first remainingCount, as if the service had died there.
-type crashingDatabase struct {
-	*client.Client
-	remainingCount int
-}
-
-var errCrashed = errors.New("the service has crashed")
-
-func (d *crashingDatabase) ExecuteAtomic(ctx context.Context, transaction client.Atomic) (client.AtomicResult, error) {
-	if d.remainingCount--; d.remainingCount < 0 {
-		return client.AtomicResult{}, errCrashed
-	}
-	return d.Client.ExecuteAtomic(ctx, transaction)
-}
-
 type service struct{ http.Handler }
 
-func newService(database database) service {
-	return service{newHandler(&ledger{database: database, books: books}, newDeclineCounter())}
-}
-
+// send repeats a request while its outcome is unknown or pending, unless that is expected.
 func (s service) send(t *testing.T, method, path, body string, expectedStatus int) string {
 	t.Helper()
-	response := httptest.NewRecorder()
-	s.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body)))
-	if response.Code != expectedStatus {
-		t.Fatalf("%s %s: status=%d body=%q, expected status=%d", method, path, response.Code, response.Body, expectedStatus)
+	for deadline := time.Now().Add(time.Minute); ; {
+		response := httptest.NewRecorder()
+		s.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body)))
+		if response.Code == expectedStatus {
+			return strings.TrimSpace(response.Body.String())
+		}
+		if response.Code != http.StatusServiceUnavailable && response.Code != http.StatusAccepted || time.Now().After(deadline) {
+			t.Fatalf("%s %s: status=%d body=%q, expected status=%d", method, path, response.Code, response.Body, expectedStatus)
+		}
 	}
-	return strings.TrimSpace(response.Body.String())
 }
 
 func (s service) sendPayment(t *testing.T, p payment, expectedStatus int) (result receipt) {
 	t.Helper()
-	body := s.send(t, http.MethodPut, "/payments/"+p.ID, encodePayment(p), expectedStatus)
+	encoded, _ := json.Marshal(p)
+	body := s.send(t, http.MethodPut, "/payments/"+p.ID, string(encoded), expectedStatus)
 	if err := json.Unmarshal([]byte(body), &result); err != nil && expectedStatus == http.StatusOK {
 		t.Fatal(err)
 	}
 	return result
 }
 
-func (s service) expectAccount(t *testing.T, target account, token string, balance int, statement ...payment) {
+func (s service) expectBalance(t *testing.T, target account, token string, expected int) {
 	t.Helper()
-	for resource, value := range map[string]any{"balance": balance, "statement": statement} {
-		expected, _ := json.Marshal(value)
-		path := fmt.Sprintf("/accounts/%s/%s/%s?token=%s", target.Book, target.Name, resource, token)
-		if actual := s.send(t, http.MethodGet, path, "", http.StatusOK); actual != string(expected) {
-			t.Errorf("GET %s = %s, expected %s", path, actual, expected)
-		}
+	if actual := s.send(t, http.MethodGet, fmt.Sprintf("/accounts/%s/balance?token=%s", target, token), "", http.StatusOK); actual != fmt.Sprint(expected) {
+		t.Errorf("account=%s has balance=%s, expected %d", target, actual, expected)
 	}
 }
 
-func (s service) openAccount(t *testing.T, book, name string) account {
+// waitForStatement ignores the order of entries, whose times may be equal.
+func (s service) waitForStatement(t *testing.T, target account, expected ...entry) {
 	t.Helper()
-	s.send(t, http.MethodPut, "/accounts/"+book+"/"+name, `{"balance": 100}`, http.StatusOK)
-	return account{Book: book, Name: name}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		var actual []entry
+		err := json.Unmarshal([]byte(s.send(t, http.MethodGet, fmt.Sprintf("/accounts/%s/statement", target), "", http.StatusOK)), &actual)
+		if len(actual) == len(expected) && !slices.ContainsFunc(expected, func(e entry) bool { return !slices.Contains(actual, e) }) {
+			return
+		}
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("account=%s has statement=%+v error=%v, expected %+v", target, actual, err, expected)
+		}
+	}
 }
 
 func TestPaymentsService(t *testing.T) {
@@ -92,137 +82,68 @@ func TestPaymentsService(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cascade.Close()
-	if cascade.ShardIndex(books[0]) == cascade.ShardIndex(books[1]) {
-		t.Fatalf("books=%v are on one shard", books)
+	for shard := range cascade.ShardCount() {
+		go writeStatements(t.Context(), cascade, shard)
 	}
-	declines, feedErrors := newDeclineCounter(), make(chan error, 1)
-	go func() { feedErrors <- declines.followShard(t.Context(), cascade, cascade.ShardIndex("eu")) }()
-	api := service{newHandler(&ledger{database: cascade, books: books}, declines)}
-
-	t.Run("a decline reaches the fraud check through the change feed", func(t *testing.T) {
-		api.sendPayment(t, payment{client.NewPaymentID(), api.openAccount(t, "eu", "dan"), api.openAccount(t, "eu", "fay"), 101}, http.StatusPaymentRequired)
-		for timeout := time.After(time.Minute); api.send(t, http.MethodGet, "/accounts/eu/dan/declines", "", http.StatusOK) != "1"; {
-			select {
-			case err := <-feedErrors:
-				t.Fatal(err)
-			case <-timeout:
-				t.Fatal("the decline was not counted")
-			case <-time.After(10 * time.Millisecond):
-			}
+	api := service{newHandler(&ledger{cascade})}
+	const ann, shop, carol, bob, eve, absent account = "ann", "shop", "carol", "bob", "eve", "dan"
+	for name, shard := range map[account]int{ann: 0, shop: 0, carol: 0, bob: 1, eve: 1, absent: 1} {
+		if cascade.ShardIndex(name.formatBalanceKey()) != shard {
+			t.Fatalf("account=%s is not on shard=%d", name, shard)
 		}
-	})
+		if name != absent {
+			api.send(t, http.MethodPut, fmt.Sprint("/accounts/", name), `{"balance": 100}`, http.StatusOK)
+		}
+	}
 
-	t.Run("a repeated payment is applied once and can be read at once", func(t *testing.T) {
-		ann, bob, eve := api.openAccount(t, "eu", "ann"), api.openAccount(t, "eu", "bob"), api.openAccount(t, "us", "eve")
-		local, foreign := payment{client.NewPaymentID(), ann, bob, 30}, payment{client.NewPaymentID(), ann, eve, 20}
+	t.Run("each payment applies once, and appears in the statements", func(t *testing.T) {
+		local, remote, refunded := payment{client.NewPaymentID(), ann, shop, 30}, payment{client.NewPaymentID(), ann, bob, 20}, payment{client.NewPaymentID(), ann, absent, 1}
 		for range 2 {
-			api.expectAccount(t, bob, api.sendPayment(t, local, http.StatusOK).ToToken, 130, local)
+			api.expectBalance(t, shop, api.sendPayment(t, local, http.StatusOK).ToToken, 130)
+			api.expectBalance(t, bob, api.sendPayment(t, remote, http.StatusOK).ToToken, 120)
+			api.sendPayment(t, refunded, http.StatusPaymentRequired)
 		}
-		result := api.sendPayment(t, foreign, http.StatusOK)
-		api.expectAccount(t, eve, result.ToToken, 120, foreign)
-		api.sendPayment(t, payment{foreign.ID, ann, bob, 20}, http.StatusConflict)
-		api.sendPayment(t, payment{client.NewPaymentID(), ann, eve, 51}, http.StatusPaymentRequired)
-		api.sendPayment(t, payment{client.NewPaymentID(), ann, account{"us", "missing"}, 1}, http.StatusNotFound)
-		api.sendPayment(t, payment{client.NewPaymentID(), ann, eve, -1}, http.StatusBadRequest)
-		api.sendPayment(t, payment{"p1", ann, eve, 1}, http.StatusBadRequest)
-		api.expectAccount(t, ann, api.sendPayment(t, foreign, http.StatusOK).FromToken, 50, foreign, local)
+		api.sendPayment(t, payment{remote.ID, ann, shop, 20}, http.StatusConflict)
+		api.sendPayment(t, payment{client.NewPaymentID(), ann, bob, 51}, http.StatusPaymentRequired)
+		api.sendPayment(t, payment{client.NewPaymentID(), ann, bob, -1}, http.StatusBadRequest)
+		api.sendPayment(t, payment{client.NewPaymentID(), "a}b", bob, 1}, http.StatusBadRequest)
+		api.sendPayment(t, payment{"p1", ann, bob, 1}, http.StatusBadRequest)
+		last := payment{client.NewPaymentID(), ann, bob, 50}
+		api.expectBalance(t, ann, api.sendPayment(t, last, http.StatusOK).FromToken, 0)
+		api.waitForStatement(t, ann, entry{local.ID, shop, -30, false}, entry{remote.ID, bob, -20, false},
+			entry{refunded.ID, absent, -1, false}, entry{refunded.ID, absent, 1, true}, entry{last.ID, bob, -50, false})
+		api.waitForStatement(t, bob, entry{remote.ID, ann, 20, false}, entry{last.ID, ann, 50, false})
 	})
 
-	t.Run("a declined credit is refunded once the sender has room", func(t *testing.T) {
-		sender, full := api.openAccount(t, "eu", "sender"), account{"us", "full"}
-		api.send(t, http.MethodPut, "/accounts/us/full", fmt.Sprintf(`{"balance": %d}`, math.MaxInt64), http.StatusOK)
-		expectBalance := func(expected int64) {
-			t.Helper()
-			if balance, err := cascade.Read(t.Context(), "GET", sender.formatBalanceKey()).AsInt64(); balance != expected {
-				t.Errorf("balance=%d error=%v, expected %d", balance, err, expected)
+	t.Run("a pending payment completes without the service", func(t *testing.T) {
+		var voters []string
+		for _, node := range cluster.Config.Nodes {
+			if node.Shard == 1 && node.Region == "home" {
+				voters = append(voters, node.ID)
 			}
 		}
-		api.sendPayment(t, payment{client.NewPaymentID(), sender, full, 10}, http.StatusPaymentRequired)
-		expectBalance(100)
-
-		interrupted := payment{client.NewPaymentID(), sender, full, 10}
-		newService(&crashingDatabase{cascade, 1}).sendPayment(t, interrupted, http.StatusServiceUnavailable)
-		filler := client.Payment{Key: "{eu}:fill:" + client.NewPaymentID(), From: api.openAccount(t, "eu", "bank").formatBalanceKey(),
-			To: sender.formatBalanceKey(), Amount: math.MaxInt64 - 90, MinBalance: math.MinInt64}
-		_, fillErr := cascade.Transfer(t.Context(), filler)
-		api.sendPayment(t, interrupted, http.StatusServiceUnavailable)
-		filler.Key, filler.From, filler.To = "{eu}:fill:"+client.NewPaymentID(), filler.To, filler.From
-		if _, err := cascade.Transfer(t.Context(), filler); errors.Join(fillErr, err) != nil {
-			t.Fatal(fillErr, err)
-		}
-		for range 2 {
-			api.sendPayment(t, interrupted, http.StatusPaymentRequired)
-			expectBalance(100)
-		}
-	})
-
-	t.Run("payments that stay pending hide no later one", func(t *testing.T) {
-		l := &ledger{database: cascade, books: []string{"stuck", "unstuck"}}
-		from, to := account{"stuck", "from"}, account{"unstuck", "to"}
-		err := errors.Join(l.openAccount(t.Context(), from, 100), l.openAccount(t.Context(), to, 0))
-		for index := range pageSize + 1 {
-			p := payment{fmt.Sprint("invalid", index), from, to, 1}
-			if index == pageSize {
-				p.ID = client.NewPaymentID()
-			}
-			_, addErr := l.execute(t.Context(), p.buildEntry(formatKey("stuck", "pending")))
-			err = errors.Join(err, addErr)
-		}
-		if err != nil || l.recoverPayments(t.Context(), time.Now()) == nil {
-			t.Fatalf("error=%v, expected only the recovery of invalid ids to fail", err)
-		}
-		if balance, err := cascade.Read(t.Context(), "GET", to.formatBalanceKey()).AsInt64(); balance != 1 {
-			t.Errorf("balance=%d error=%v, expected 1", balance, err)
-		}
-	})
-
-	t.Run("payments between shards complete after the service and a primary crash", func(t *testing.T) {
-		const writesPerPayment = 3
-		var interrupted []payment
-		for writeCount := 1; writeCount < writesPerPayment; writeCount++ {
-			name := fmt.Sprint("crash", writeCount)
-			p := payment{client.NewPaymentID(), api.openAccount(t, "eu", name), api.openAccount(t, "us", name), 10}
-			newService(&crashingDatabase{cascade, writeCount}).sendPayment(t, p, http.StatusServiceUnavailable)
-			interrupted = append(interrupted, p)
-		}
-		primary, err := cluster.WaitForPrimary(t.Context(), cascade.ShardIndex("eu"))
-		if err != nil {
+		if err := cluster.Kill(voters...); err != nil {
 			t.Fatal(err)
 		}
-		if err := cluster.Kill(primary.ID); err != nil {
+		pending := payment{client.NewPaymentID(), carol, eve, 10}
+		api.sendPayment(t, pending, http.StatusAccepted)
+		primary, err := cluster.WaitForPrimary(t.Context(), 0)
+		if err := errors.Join(err, cluster.Kill(primary.ID), cluster.StartProcesses(voters...)); err != nil {
 			t.Fatal(err)
 		}
-
-		restarted := &ledger{database: cascade, books: books}
-		if err := restarted.recoverPayments(t.Context(), time.Now()); err != nil {
-			t.Fatal(err)
-		}
-		tokens, clearingSum := map[string]string{}, int64(0)
-		for _, book := range books {
-			_, token := cascade.Write(t.Context(), "SETNX", formatKey(book, "clearing"), "0")
-			balance, err := cascade.Read(t.Context(), "GET", formatKey(book, "clearing")).AsInt64()
-			if err != nil {
-				t.Fatal(err)
-			}
-			tokens[book], clearingSum = token.String(), clearingSum+balance
-		}
-		for _, p := range interrupted {
-			api.expectAccount(t, p.From, tokens["eu"], 90, p)
-			api.expectAccount(t, p.To, tokens["us"], 110, p)
-		}
-		pendingCount, err := cascade.Read(t.Context(), "ZCARD", formatKey("eu", "pending")).AsInt64()
-		if clearingSum != 0 || pendingCount != 0 || err != nil {
-			t.Errorf("clearing_sum=%d pending_count=%d error=%v, expected none", clearingSum, pendingCount, err)
-		}
+		api.waitForStatement(t, eve, entry{pending.ID, carol, 10, false})
+		result := api.sendPayment(t, pending, http.StatusOK)
+		api.expectBalance(t, carol, result.FromToken, 90)
+		api.expectBalance(t, eve, result.ToToken, 110)
 	})
 }
 
-// failingFeed yields the decline after ChangeOptions.After, up to the third, and then an error.
-type failingFeed struct{}
+// failingStore yields the debit after ChangeOptions.After, up to the third, and then an error.
+type failingStore struct{ members []string }
 
-func (failingFeed) Changes(_ context.Context, _ int, options client.ChangeOptions) iter.Seq2[client.Change, error] {
+func (*failingStore) Changes(_ context.Context, _ int, options client.ChangeOptions) iter.Seq2[client.Change, error] {
 	return func(yield func(client.Change, error) bool) {
-		change := client.Change{Payments: []client.PaymentChange{{From: account{"eu", "ann"}.formatBalanceKey(), Status: "insufficient"}}}
+		change := client.Change{Payments: []client.PaymentChange{{From: account("ann").formatBalanceKey(), To: account("bob").formatBalanceKey(), Status: "sent"}}}
 		if options.After != nil {
 			change.Token = *options.After
 		}
@@ -232,14 +153,18 @@ func (failingFeed) Changes(_ context.Context, _ int, options client.ChangeOption
 	}
 }
 
-func TestDeclineCounterResumesAfterErrors(t *testing.T) {
+func (s *failingStore) Write(_ context.Context, command ...string) (client.Reply, client.Token) {
+	s.members = append(s.members, command[len(command)-1])
+	return client.Reply{}, client.Token{}
+}
+
+func TestStatementsResumeAfterErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*feedRetryDelay)
 		defer cancel()
-		declines := newDeclineCounter()
-		err := declines.followShard(ctx, failingFeed{}, 0)
-		if count := declines.getCount(account{"eu", "ann"}); count != 3 || !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("count=%d error=%v, expected 3 and the context's error", count, err)
+		var store failingStore
+		if writeStatements(ctx, &store, 0); len(store.members) != 3 {
+			t.Errorf("members=%q, expected 3", store.members)
 		}
 	})
 }
