@@ -31,9 +31,9 @@ func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Send payments through a re-parent and a failover, and verify them all",
-		Long: `Start a dev cluster, send payments, re-parent a replica, kill the primary, show the
-write gap and verify every payment. On a terminal the cluster then stays up for you
-to try; otherwise the command exits, and cascade dev restarts the cluster.`,
+		Long: `Start a dev cluster, send payments within and between two shards, re-parent a replica,
+kill a primary, show the write gap and verify every payment. On a terminal the cluster
+then stays up for you to try; otherwise the command exits, and cascade dev restarts it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDemo(command, f) },
 	}
@@ -57,8 +57,8 @@ func runDemo(command *cobra.Command, f demoFlags) (err error) {
 	output := command.OutOrStdout()
 	ctx, cancel := context.WithTimeout(command.Context(), demoTimeout)
 	defer cancel()
-	fmt.Fprintf(output, "Starting 5 voters in 3 zones, a relay and 2 readers 70 ms away, and 3 controllers in %s.\n", f.directory)
-	cluster, err := devcluster.Start(ctx, devcluster.Options{Directory: f.directory, Topology: devcluster.TopologySmall})
+	fmt.Fprintf(output, "Starting 3 controllers and 2 shards, each with 5 voters in 3 zones and a relay and 2 readers 70 ms away, in %s.\n", f.directory)
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Directory: f.directory, Topology: devcluster.TopologySmall, ShardCount: demo.ShardCount})
 	if err != nil {
 		return err
 	}
@@ -89,8 +89,8 @@ func printSuggestions(output io.Writer, cluster *devcluster.Cluster) {
 	fmt.Fprintf(output, `  %[1]s dev fault --dir %[2]s power-loss home-a   # lose a zone; "start home-a" brings it back
   %[1]s status --dir %[2]s
   %[1]s switchover --dir %[2]s 0
-  valkey-cli -c -p %[3]s MSET {a}alice 100 {a}bob 0   # or redis-cli
-  valkey-cli -c -p %[3]s TRANSFER {a}payment-1 {a}alice {a}bob 30
+  valkey-cli -c -p %[3]s TRANSFER {alice}:payment-1 {alice} {bob} 10   # or redis-cli
+  %[1]s reconcile --dir %[2]s
   %[4]s   # the live tree, in a browser
 `, describeInvocation(), cluster.Directory, port, cluster.Network.URL(cluster.Config.Controllers[0].Admin.Address))
 }

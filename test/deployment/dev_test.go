@@ -32,8 +32,8 @@ func hasExited(pid int) bool {
 // TestDemoThenDev follows the README, and then the demo's own suggestions.
 func TestDemoThenDev(t *testing.T) {
 	directory := t.TempDir()
-	output := expectSuccess(t, "8 replicas verified", "demo", "--dir", directory, "--rate", "200")
-	for _, expected := range []string{"write gap: ", " 0 failed", "dev --dir " + directory} {
+	output := expectSuccess(t, "16 replicas verified", "demo", "--dir", directory, "--rate", "200")
+	for _, expected := range []string{"write gap: ", " 0 failed", "{alice} with balance 30", "dev --dir " + directory} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the demo printed no %q:\n%s", expected, output)
 		}

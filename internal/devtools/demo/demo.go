@@ -1,5 +1,5 @@
 // Package demo runs the main job once and narrates it: payments on a dev
-// cluster, through a re-parent and the primary's death, with none lost.
+// cluster, within and between shards, through a re-parent and a primary's death, with none lost.
 package demo
 
 import (
@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
+	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/devcluster"
@@ -16,8 +18,11 @@ import (
 )
 
 const (
-	shardID      = 0
-	accountCount = 10_000
+	shardID = 0
+	// ShardCount is the number of shards that Options.Cluster must have.
+	ShardCount        = 2
+	accountCount      = 5_000
+	crossShardPercent = 80
 	// loadInterval is how long payments run undisturbed before and after each step.
 	loadInterval = 1500 * time.Millisecond
 )
@@ -33,24 +38,40 @@ type Options struct {
 	PrintTree func(adminapi.ShardStatus)
 }
 
-type demo struct{ Options }
+type demo struct {
+	Options
+	client *client.Client
+}
+
+// The payer of the narrated payment is on shard 1, and its payee on shardID.
+const payerKey, payeeKey = "{bob}", "{alice}"
 
 // Run returns an error if a step fails or any payment is missing or wrong.
 // It leaves every node of the cluster running.
 func Run(ctx context.Context, options Options) error {
-	d := demo{options}
+	d := demo{Options: options}
 	if err := d.printStatus(ctx); err != nil {
 		return err
 	}
-	d.printf("\nSending %.0f payments/s between %d accounts. Each is on three disks in two zones before its reply.\n", d.Rate, accountCount)
+	d.printf("\nSending %.0f payments/s between %d accounts, %d%% of them to the other shard.\nEach debit and credit is on three disks in two zones before the reply.\n",
+		d.Rate, ShardCount*accountCount, crossShardPercent)
 	benchOptions := bench.NewDevOptions(d.Cluster)
-	benchOptions.AccountCount, benchOptions.Shards = accountCount, []int{shardID}
+	benchOptions.AccountCount, benchOptions.HasCustomerTags, benchOptions.CrossShardPercent = accountCount, true, crossShardPercent
 	payments, err := bench.Open(ctx, benchOptions)
 	if err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
 	defer payments.Close()
-	run, err := payments.Start(ctx, bench.Schedule{Rate: d.Rate})
+	if d.client, err = client.Connect(ctx, benchOptions.Client); err != nil {
+		return err
+	}
+	defer d.client.Close()
+	for key, balance := range map[string]string{payerKey: "100", payeeKey: "0"} {
+		if reply, _ := d.client.Write(ctx, "SETNX", key, balance); reply.Error() != nil {
+			return fmt.Errorf("open account key=%s: %w", key, reply.Error())
+		}
+	}
+	run, err := payments.Start(ctx, bench.Schedule{Rate: d.Rate / ShardCount})
 	if err != nil {
 		return fmt.Errorf("start payments: %w", err)
 	}
@@ -132,8 +153,11 @@ func (d demo) replacePrimary(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.printf("\nKilling the primary, %s, with SIGKILL.\n", primary.ID)
+	d.printf("\nKilling shard %d's primary, %s, with SIGKILL.\n", shardID, primary.ID)
 	if err := d.Cluster.Kill(primary.ID); err != nil {
+		return err
+	}
+	if err := d.payThroughFailover(ctx); err != nil {
 		return err
 	}
 	status, err := d.Cluster.WaitForShard(ctx, shardID, func(status adminapi.ShardStatus) bool {
@@ -153,6 +177,24 @@ func (d demo) replacePrimary(ctx context.Context) error {
 		return fmt.Errorf("wait for node=%s to rejoin: %w", primary.ID, err)
 	}
 	d.printf("  restarted %s, which rejoined as a replica\n", primary.ID)
+	return nil
+}
+
+// payThroughFailover pays an account of the shard whose primary has just died.
+func (d demo) payThroughFailover(ctx context.Context) error {
+	payment := client.Payment{Key: payerKey + ":" + client.NewPaymentID(), From: payerKey, To: payeeKey, Amount: 30}
+	d.printf("  at once, on shard %d: %s\n", d.client.ShardIndex(payerKey), strings.Join(payment.Command(), " "))
+	startTime := time.Now()
+	receipt, err := d.client.Transfer(ctx, payment)
+	if err != nil {
+		return fmt.Errorf("pay during the failover: %w", err)
+	}
+	duration := time.Since(startTime).Round(time.Millisecond)
+	balance, err := d.client.ReadAfter(ctx, receipt.CreditToken, "GET", payeeKey).AsInt64()
+	if err != nil {
+		return fmt.Errorf("read key=%s after token=%s: %w", payeeKey, receipt.CreditToken, err)
+	}
+	d.printf("  paid in %s: debited at %s, credited at %s; a replica shows %s with balance %d\n", duration, receipt.Token, receipt.CreditToken, payeeKey, balance)
 	return nil
 }
 
