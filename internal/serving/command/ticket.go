@@ -16,6 +16,8 @@ type Ticket struct {
 	Number, Group uint64
 	// ReplyStart and ReplyEnd delimit the reply in the buffer to which Execute has appended it.
 	ReplyStart, ReplyEnd int
+	// DeferralID, unless 0, is the id of the provisional and the final reply.
+	DeferralID int64
 	// IsDecided says that Outcome is committed.
 	IsDecided bool
 	Outcome   Outcome

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -124,7 +125,9 @@ func (g *Group) ApplyTickets() {
 	}
 	for index := range g.Tickets {
 		ticket := &g.Tickets[index]
-		copyUntil(ticket.ReplyStart)
+		if copyUntil(ticket.ReplyStart); ticket.DeferralID != 0 {
+			g.Replies.WriteStage(resp.StageProvisional, ticket.DeferralID)
+		}
 		ticket.WriteReply(&g.Replies)
 		offset = ticket.ReplyEnd
 	}

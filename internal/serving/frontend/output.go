@@ -86,6 +86,14 @@ func (o *Output) QueueReplies(replies []byte) []byte {
 	return replies
 }
 
+// PushReplies takes over replies that belong to no position, and sends them ahead of those that are not known yet.
+func (o *Output) PushReplies(replies []byte) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.ready.Append(replies)
+	o.schedule()
+}
+
 func (o *Output) addRepliesLocked(replies []byte) []byte {
 	if o.tail == nil {
 		return o.ready.Append(replies)

@@ -22,6 +22,9 @@ type exchange struct {
 	classSize, delayedSize int
 	// usesOverlay describes the group when it was submitted.
 	usesOverlay bool
+	// acceptsDeferred describes the client. finalReplies is nil unless the group has provisional replies.
+	acceptsDeferred bool
+	finalReplies    *finalReplies
 }
 
 var exchangePool sync.Pool
@@ -33,6 +36,7 @@ func newExchange(p *pipeline) *exchange {
 		x.OnComplete, x.OnDelay = x.handleOutcomes, x.markDelayed
 	}
 	x.pipeline, x.Stream, x.Memory.Account, x.Replies.Version = p, &p.stream, p.client.Quota.Account, p.replies.Version
+	x.acceptsDeferred = p.session.AcceptsDeferred
 	if x.mayForward = p.session.mayForward(); x.mayForward {
 		x.identity = p.session.getIdentity()
 	}
@@ -68,7 +72,11 @@ func (x *exchange) markDelayed() {
 // handleOutcomes implements executor.Group.OnComplete.
 func (x *exchange) handleOutcomes() {
 	if channels := x.pipeline.refuser.server.options.Channels; len(x.Tickets) > 0 && channels != nil {
-		x.awaitTickets(channels)
+		if x.acceptsDeferred {
+			x.deferTickets(channels)
+		} else {
+			x.awaitTickets(channels)
+		}
 		return
 	}
 	if len(x.Failures) == 0 {
@@ -105,13 +113,15 @@ func (x *exchange) releaseClass() {
 
 // DeliverReplies implements frontend.ReplySource.
 func (x *exchange) DeliverReplies(queue *eventloop.SendQueue) {
-	x.Replies.Buffer = queue.Append(x.Replies.Buffer)
+	if x.Replies.Buffer = queue.Append(x.Replies.Buffer); x.finalReplies != nil {
+		x.finalReplies.markDelivered(queue)
+	}
 	x.recycle()
 }
 
 func (x *exchange) recycle() {
 	x.Memory.Resize(0)
 	x.Reset()
-	x.pipeline, x.Stream, x.identity = nil, nil, routing.Identity{}
+	x.pipeline, x.Stream, x.identity, x.finalReplies = nil, nil, routing.Identity{}, nil
 	exchangePool.Put(x)
 }

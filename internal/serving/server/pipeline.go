@@ -42,6 +42,8 @@ type pipeline struct {
 	requestCount int
 	// overlayCount counts the unanswered groups that run on the executor's goroutine.
 	overlayCount atomic.Int32
+	// lastDeferralID numbers the provisional replies.
+	lastDeferralID atomic.Int64
 	// flushCount tells others whether the task may have waited.
 	flushCount uint64
 	// hasSubmitted is set by each group, and cleared once the engine holds all that its replies showed.
