@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -111,6 +112,10 @@ func (c *writeCommand) run(command *cobra.Command, arguments []string) error {
 
 // executeCommand uses IDEMPOTENT, which a shard has at every format version.
 func executeCommand(ctx context.Context, cluster *client.Client, id client.RequestID, words []string) (client.AtomicResult, error) {
+	// IDEMPOTENT cannot wrap a payment between slots.
+	if strings.EqualFold(words[0], "transfer") && len(words) > 3 && hashslot.Compute([]byte(words[1])) != hashslot.Compute([]byte(words[3])) {
+		return cluster.ExecuteAtomic(ctx, client.Atomic{ID: id, Commands: [][]string{words}})
+	}
 	reply, token := cluster.WriteWithID(ctx, id, words...)
 	result, err := client.AtomicResult{Receipt: client.Receipt{Token: token}, Replies: []client.Reply{reply}}, reply.Error()
 	if errors.Is(err, client.ErrNotFound) {
