@@ -23,6 +23,7 @@ import (
 const (
 	payerCount         = 4
 	payeeCountPerShard = 2
+	maxLegCount        = 4
 	crossShardBalance  = 1 << 50
 	// crossShardWorkerCount is per library. A worker waits for each reply, which a dead destination delays.
 	crossShardWorkerCount = 8
@@ -192,12 +193,9 @@ func (l *crossShardLoad) choosePayment(random *mathrand.Rand) *CrossShardPayment
 		leg.Key = fmt.Sprintf("%s%s:%08x-%04x-7000-8%03x-%012x", accounts[payment.From].Key, paymentSpace, timeMs>>16, timeMs&0xffff, index, len(payments))
 		payment.Legs = append(payment.Legs, leg)
 	}
-	l.record.Payments = append(payments, payment)
+	l.record.Payments = append(l.record.Payments, payment)
 	return payment
 }
-
-// maxLegCount is the most legs of an ATOMIC.
-const maxLegCount = 1
 
 func (l *crossShardLoad) sendPayment(ctx context.Context, library goredis.UniversalClient, payment *CrossShardPayment) Attempt {
 	payer := l.record.Accounts[payment.From].Key
