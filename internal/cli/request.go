@@ -127,6 +127,9 @@ func waitForOperation(command *cobra.Command, client *adminapi.Client, operation
 			}
 		}
 	})
+	if operation.Request.Kind == adminapi.KindReconcile {
+		return errors.Join(err, printReconciliation(command.Context(), command.OutOrStdout(), client, operation, isJSON))
+	}
 	if printErr := printOperation(command.OutOrStdout(), operation, isJSON); err == nil {
 		return printErr
 	}
@@ -153,7 +156,7 @@ func printOperation(output io.Writer, operation adminapi.Operation, isJSON bool)
 		if step.State != adminapi.StateSucceeded && operation.State != adminapi.StatePlanned {
 			prefix = fmt.Sprintf("shard %d (%s): ", step.Shard, step.State)
 		}
-		for _, line := range slices.Concat(step.Changes, describeVerification(step.Verification)) {
+		for _, line := range slices.Concat(step.Changes, describeVerification(step.Verification), describeReconciliation(step.Reconciliation)) {
 			fmt.Fprintln(output, prefix+line)
 		}
 	}
@@ -167,7 +170,9 @@ func printOperation(output io.Writer, operation adminapi.Operation, isJSON bool)
 		if changeCount == 0 || operation.Request.Kind == adminapi.KindDrain {
 			summary += ": " + operation.Result
 		}
-		fmt.Fprintln(output, summary)
+		if fmt.Fprintln(output, summary); operation.Request.AcceptDataLoss {
+			fmt.Fprintln(output, "if shards pay each other, now run `cascade reconcile --repair`")
+		}
 	}
 	return nil
 }

@@ -59,6 +59,7 @@ func NewRootCommand() *cobra.Command {
 		newChangesCommand(),
 		newWriteCommand(),
 		newVerifyCommand(),
+		newReconcileCommand(),
 		newReparentCommand(),
 		newSwitchoverCommand(),
 		newDrainCommand(),

@@ -45,6 +45,7 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(h.serveRecord))
 	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(h.handleBackupReport))
 	mux.HandleFunc("GET "+delivery.Path, h.serveDeliveries)
+	h.registerReconciliation(mux)
 	mux.Handle("GET /metrics", h.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", serveHealth)
 	mux.HandleFunc("GET /readyz", h.serveReadiness)

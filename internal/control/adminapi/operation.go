@@ -36,6 +36,7 @@ const (
 	KindRecoverStore   Kind = "recover_store"   // optional Shard, Region, AcceptDataLoss, ConfirmStopped, Rule
 	KindForceFailover  Kind = "force_failover"  // Shard, AcceptDataLoss, optional To, ConfirmStopped, Rule
 	KindFailoverRegion Kind = "failover_region" // Region, AcceptDataLoss, ConfirmStopped, optional Rule
+	KindReconcile      Kind = "reconcile"       // optional Repair
 )
 
 // The values of Request.To that name no node in a re-parent.
@@ -73,6 +74,8 @@ type Request struct {
 	// Host is a machine whose nodes leave, and Members are nodes that join or move.
 	Host    string              `json:"host,omitempty"`
 	Members []topology.NodeSpec `json:"members,omitempty"`
+	// Repair makes a reconciliation complete the half payments that it finds.
+	Repair bool `json:"repair,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 	// ConfirmStopped lists the nodes, hosts, zones and regions that the operator has stopped, and keeps stopped.
@@ -129,9 +132,10 @@ type Step struct {
 	StoreID string `json:"store_id,omitempty"`
 	// Successor is the planned primary, if the step changes it.
 	Successor string `json:"successor,omitempty"`
-	// Verification and Recovery are the reports of the kinds that have one.
-	Verification *Verification `json:"verification,omitempty"`
-	Recovery     *Recovery     `json:"recovery,omitempty"`
+	// These are the reports of the kinds that have one.
+	Reconciliation *Reconciliation `json:"reconciliation,omitempty"`
+	Verification   *Verification   `json:"verification,omitempty"`
+	Recovery       *Recovery       `json:"recovery,omitempty"`
 }
 
 // OperationList holds operations, oldest first.

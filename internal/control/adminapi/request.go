@@ -57,6 +57,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindRecoverStore:   {nil, []string{"shard", "region", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 	KindFailoverRegion: {[]string{"region"}, []string{"accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 	KindForceFailover:  {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindReconcile:      {nil, []string{"repair"}, fleetTimeout},
 }
 
 type field struct {
@@ -77,6 +78,7 @@ func (r Request) listFields() []field {
 		{"region", r.Region != "", func() any { return r.Region }},
 		{"role", r.Role != "", func() any { return r.Role }},
 		{"rule", r.Rule != "", func() any { return r.Rule }},
+		{"repair", r.Repair, func() any { return true }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
 		{"confirm_stopped", len(r.ConfirmStopped) > 0, func() any { return strings.Join(r.ConfirmStopped, ",") }},
 	}

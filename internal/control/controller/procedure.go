@@ -35,6 +35,14 @@ func getProcedure(request adminapi.Request) procedure {
 			run:            (*task).verifyShard,
 			describeResult: describeVerified,
 		}
+	case planner.ProcedureReconcile:
+		return procedure{
+			planStep: func(_ *controller, _ context.Context, _ adminapi.Request, _ *adminapi.Step, shard planner.Shard) error {
+				return shard.CheckRecord()
+			},
+			run:            (*task).reconcileShard,
+			describeResult: describeReconciled,
+		}
 	case planner.ProcedureRecovery:
 		return procedure{
 			planStep:         (*controller).planRecovery,

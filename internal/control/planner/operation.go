@@ -14,6 +14,7 @@ const (
 	ProcedureNone Procedure = iota
 	ProcedureBootstrap
 	ProcedureVerify
+	ProcedureReconcile
 	ProcedureRecovery
 )
 
@@ -61,6 +62,7 @@ var operations = map[adminapi.Kind]Operation{
 	adminapi.KindReplaceHost:    replacementOperation,
 	adminapi.KindPause:          definePause(true),
 	adminapi.KindResume:         definePause(false),
+	adminapi.KindReconcile:      {Procedure: ProcedureReconcile},
 	adminapi.KindReparent: {
 		MovesOnlyNamedNodes: true,
 		buildStages:         func(in stageInput) []Stage { return []Stage{buildReparent(in.isNamed, in.To)} },

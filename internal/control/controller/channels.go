@@ -1,0 +1,124 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/reconcile"
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/timeouts"
+)
+
+// primaryTimeout is how long a shard may lack a primary that answers (P4).
+const primaryTimeout = 30 * time.Second
+
+// callPrimary repeats an idempotent request to the primary of a shard through a failover.
+func callPrimary[Result any](ctx context.Context, c *controller, shard int, request func(ctx context.Context, address string) (Result, error)) (Result, error) {
+	stored, deadline := c.fleet.getLatest()[shard], time.Now().Add(primaryTimeout)
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, timeouts.Default.ResponseTimeout)
+		result, err := request(attemptContext, stored.Layout.Nodes[stored.Record.Primary].AdminAddress)
+		if cancel(); err == nil {
+			return result, nil
+		}
+		if jsonhttp.IsRefusal(err) || time.Now().After(deadline) || !wakeup.Sleep(ctx, maxCheckInterval) {
+			return result, fmt.Errorf("ask primary=%s of shard=%d: %w", stored.Record.Primary, shard, err)
+		}
+		if current, err := c.fleet.readOne(ctx, shard); err == nil {
+			stored = current
+		}
+	}
+}
+
+func (c *controller) readChannels(ctx context.Context, shard, peer int) (channel.State, error) {
+	return callPrimary(ctx, c, shard, func(ctx context.Context, address string) (channel.State, error) {
+		return c.nodes.GetChannels(ctx, address, peer)
+	})
+}
+
+func (c *controller) readJournal(ctx context.Context, entries reconcile.Range) ([]channel.Batch, error) {
+	return callPrimary(ctx, c, entries.GetShard(), func(ctx context.Context, address string) ([]channel.Batch, error) {
+		return c.nodes.ReadJournal(ctx, address, entries)
+	})
+}
+
+// channelAudit is the result of one audit, and the source's state at its end.
+type channelAudit struct {
+	totals   reconcile.Totals
+	loss     *reconcile.Loss
+	outbound channel.Outbound
+	held     channel.Held
+}
+
+// auditChannel reads a reconcile.Cut, and the journal that its audit needs.
+func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result channelAudit, err error) {
+	var states [3]channel.State
+	for index, shard := range []int{id.Source, id.Destination, id.Source} {
+		if states[index], err = c.readChannels(ctx, shard, id.Source+id.Destination-shard); err != nil {
+			return result, err
+		}
+	}
+	findOutbound := func(state channel.State) channel.Outbound {
+		return findEnd(state.Outbound, func(end channel.Outbound) bool { return end.ID == id })
+	}
+	inbound := findEnd(states[1].Inbound, func(end channel.Inbound) bool { return end.ID == id })
+	result.outbound, result.held = findOutbound(states[2]), states[2].Held
+	audit := reconcile.NewAudit(id, reconcile.Cut{Earlier: findOutbound(states[0]), Inbound: inbound, Later: result.outbound})
+	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
+		batches, err := c.readJournal(ctx, unread)
+		if err == nil {
+			err = audit.AddBatches(batches)
+		}
+		if err != nil {
+			return result, err
+		}
+	}
+	result.totals, result.loss, err = audit.Finish()
+	return result, err
+}
+
+// findEnd returns the zero value for an end that has never been written.
+func findEnd[End any](ends []End, isMatch func(End) bool) (end End) {
+	if index := slices.IndexFunc(ends, isMatch); index >= 0 {
+		return ends[index]
+	}
+	return end
+}
+
+// takeBatches reads the start of unread, and removes it from that range.
+func (c *controller) takeBatches(ctx context.Context, unread *reconcile.Range) ([]channel.Batch, error) {
+	batches, err := c.readJournal(ctx, *unread)
+	if err != nil {
+		return nil, err
+	}
+	if batches, err = unread.Take(batches); err != nil {
+		return nil, jsonhttp.Errorf(http.StatusConflict, "%v", err)
+	}
+	return batches, nil
+}
+
+// handleHalfPayments refuses a viewer, because no other route shows an application's data.
+func (c *controller) handleHalfPayments(request *http.Request) (page adminapi.HalfPaymentPage, err error) {
+	if err := requireOperator(request); err != nil {
+		return page, err
+	}
+	loss, err := jsonhttp.Decode[reconcile.Loss](request)
+	if err != nil {
+		return page, err
+	}
+	if _, isKnown := c.fleet.getLatest()[loss.GetShard()]; !isKnown || loss.IsEmpty() {
+		return page, jsonhttp.Errorf(http.StatusBadRequest, "channel=%s after=%d last=%d: expected existing shards and some entries", loss.ID, loss.After, loss.Last)
+	}
+	batches, err := c.takeBatches(request.Context(), &loss.Range)
+	for _, batch := range batches {
+		page.Payments = append(page.Payments, loss.ListHalfPayments(batch)...)
+	}
+	page.Last = loss.After
+	return page, err
+}
