@@ -114,7 +114,7 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 		if ledAt := h.ledAt.Load(); ledAt != nil {
 			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && r.server.IsRedirecting()
 		}
-		status.ClientError = r.clientHealth.getError()
+		status.ClientError, status.Outbox = r.clientHealth.getError(), r.channels.GetReport()
 		r.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()
 			status.AppliedGTID = r.engine.Applied().History.Last()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -93,6 +94,15 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	counter("snapshots_total", "Rebuilds from a snapshot.", float64(status.Counters.Snapshots))
 	counter("stream_opens_total", "Streams opened to a parent.", float64(status.Counters.StreamOpens))
 	counter("replication_sent_bytes_total", "Replication bytes sent to other nodes.", float64(status.Counters.BytesSent))
+	gauge("blocked_amounts", "Refunds and promised credits that their accounts cannot take.", float64(status.Outbox.BlockedCount))
+	for _, outbound := range status.Outbox.Channels {
+		labels := prometheus.Labels{"destination": strconv.Itoa(outbound.Destination)}
+		emit(prometheus.GaugeValue, "channel_backlog", "Entries that the destination shard has yet to decide.", float64(outbound.BacklogCount), labels)
+		emit(prometheus.GaugeValue, "channel_delay_seconds", "For how long it has decided none of them.", float64(outbound.DelayMs)/1000, labels)
+		if labels["reason"] = string(outbound.Stop); outbound.Stop != "" {
+			emit(prometheus.GaugeValue, "channel_stopped", "1 if the channel takes no payment.", 1, labels)
+		}
+	}
 	if progress := status.Backup; progress != nil && !progress.IsZero() {
 		gauge("backup_timestamp_seconds", "Time up to which the shard can be restored.", float64(progress.CurrentAt.Unix()))
 		gauge("backup_snapshot_timestamp_seconds", "Time of the backup's newest snapshot.", float64(progress.SnapshotAt.Unix()))

@@ -63,6 +63,26 @@ groups:
         annotations:
           summary: "The store loses its quorum if one more controller fails."
 
+      - alert: CascadeChannelStopped
+        expr: count by (reason) (cascade_node_channel_stopped{reason!="unconfirmed"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} channels between shards refuse payments with reason={{ $labels.reason }}. Run cascade reconcile."
+
+      - alert: CascadePaymentsWaiting
+        expr: max by (destination) (cascade_node_channel_delay_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.destination }} has decided no payment from another shard for over a minute."
+
+      - alert: CascadeAmountsBlocked
+        expr: cascade_node_blocked_amounts > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value }} refunds or promised credits that their accounts cannot take."
+
       - alert: CascadeDiskFull
         expr: cascade:host_disk_space_level == 2
         for: 1m

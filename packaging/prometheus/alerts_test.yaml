@@ -150,3 +150,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="CascadeClockOffset", host="db1"}', value: 1}
           - {labels: '{alertname="CascadeSteadyClockOffset"}', value: 1}
+
+  - name: a dead destination raises one alert, whatever the number of its sources
+    interval: 30s
+    input_series:
+      - {series: 'cascade_node_channel_delay_seconds{instance="db1:9000", destination="2"}', values: 0+30x10}
+      - {series: 'cascade_node_channel_delay_seconds{instance="db2:9000", destination="2"}', values: 0+30x10}
+      - {series: 'cascade_node_channel_delay_seconds{instance="db2:9000", destination="3"}', values: 1x10}
+      - {series: 'cascade_node_channel_stopped{instance="db1:9000", destination="4", reason="lost_debits"}', values: 1x10}
+      - {series: 'cascade_node_channel_stopped{instance="db1:9000", destination="5", reason="unconfirmed"}', values: 1x10}
+      - {series: 'cascade_node_blocked_amounts{instance="db1:9000"}', values: 2x10}
+    promql_expr_test:
+      - expr: count by (alertname, destination, reason) (ALERTS{alertstate="firing", alertname=~".*(Channel|Payments|Amounts).*"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="CascadePaymentsWaiting", destination="2"}', value: 1}
+          - {labels: '{alertname="CascadeChannelStopped", reason="lost_debits"}', value: 1}
+          - {labels: '{alertname="CascadeAmountsBlocked"}', value: 1}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -62,6 +63,8 @@ type NodeStatus struct {
 	ClockOffset time.Duration `json:"-"`
 	// ClientError says why clients cannot connect to the node, if they cannot.
 	ClientError string `json:"client_error,omitempty"`
+	// Outbox describes the primary's payments that wait for other shards.
+	Outbox channel.Report `json:"outbox,omitzero"`
 	// StoreError says why the node cannot read the store, if it cannot.
 	StoreError string `json:"store_error,omitempty"`
 	// LayoutStoreID and LayoutRevision identify the layout that the node follows.

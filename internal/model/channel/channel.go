@@ -109,6 +109,14 @@ type State struct {
 	Outbound []Outbound `json:"outbound"`
 	Inbound  []Inbound  `json:"inbound"`
 	Held
+	// Blocked lists the first 100 blocked amounts.
+	Blocked []Blocked `json:"blocked,omitempty"`
+}
+
+// Blocked is an amount that waits until Account can take it.
+type Blocked struct {
+	Account string `json:"account"`
+	Amount  int64  `json:"amount,string"`
 }
 
 // Status is a primary's view of one of its channels.
@@ -119,4 +127,12 @@ type Status struct {
 	BacklogCount uint64 `json:"backlog_count"`
 	// DelayMs is for how long some have waited without any being decided.
 	DelayMs int64 `json:"delay_ms"`
+}
+
+// Report is a primary's view of its payments to other shards.
+type Report struct {
+	// Channels lists those that are stopped or have a backlog.
+	Channels []Status `json:"channels,omitempty"`
+	// BlockedCount is that of Held.
+	BlockedCount int64 `json:"blocked_count,omitempty"`
 }

@@ -23,13 +23,15 @@ const (
 
 // Entry is one step of the payment Key. With uvarint integers, and a size before each field of bytes:
 //
-//	entry: kind (1 byte), group, amount, key, from, to, memo
+//	entry: kind (1 byte), group, amount, key, from, to, memo, legs
 type Entry struct {
 	Kind Kind
-	// Group is the source's sequence of the debit if the payment is one of several legs, and otherwise 0.
+	// Group identifies the request if the payment is one of several legs, and is otherwise 0.
 	Group               uint64
 	Amount              int64
 	Key, From, To, Memo []byte
+	// Legs is set in a group's first promised credit to each destination. It has all its legs, in case the source loses them.
+	Legs Entries
 }
 
 // ErrMalformed marks bytes that are no series of entries.
@@ -38,7 +40,7 @@ var ErrMalformed = errors.New("decode channel entry: a field is truncated or out
 // Append appends the encoding of e to buffer.
 func (e *Entry) Append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(e.Kind)), e.Group), uint64(e.Amount))
-	for _, field := range [...][]byte{e.Key, e.From, e.To, e.Memo} {
+	for _, field := range [...][]byte{e.Key, e.From, e.To, e.Memo, e.Legs} {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 	}
 	return buffer
@@ -55,7 +57,7 @@ func (e *Entry) Decode(encoded []byte) (size int) {
 		return 0
 	}
 	e.Kind, e.Group, e.Amount, size = Kind(encoded[0]), group, int64(amount), 1+groupSize+amountSize
-	for _, field := range [...]*[]byte{&e.Key, &e.From, &e.To, &e.Memo} {
+	for _, field := range [...]*[]byte{&e.Key, &e.From, &e.To, &e.Memo, (*[]byte)(&e.Legs)} {
 		length, lengthSize := binary.Uvarint(encoded[size:])
 		if size += lengthSize; lengthSize <= 0 || length > uint64(len(encoded)-size) {
 			return 0
@@ -73,10 +75,11 @@ func (e *Entry) GetMovedAmount() uint64 {
 	return uint64(e.Amount)
 }
 
-// Advance returns the position after entry, whose encoding is encoded. The hash leaves out the memo, as the source's journal does.
+// Advance returns the position after entry, whose encoding is encoded. The hash leaves out Memo and Legs, as the source's journal does.
 func (p Position) Advance(entry *Entry, encoded []byte) Position {
 	var prefix [binary.MaxVarintLen64]byte
-	hashed := encoded[:len(encoded)-len(entry.Memo)-binary.PutUvarint(prefix[:], uint64(len(entry.Memo)))]
+	getFieldSize := func(field []byte) int { return len(field) + binary.PutUvarint(prefix[:], uint64(len(field))) }
+	hashed := encoded[:len(encoded)-getFieldSize(entry.Memo)-getFieldSize(entry.Legs)]
 	return Position{p.Number + 1, xxh3.HashSeed(hashed, p.Hash), p.Total + entry.GetMovedAmount(), p.Size + uint64(len(encoded))}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 func TestEntryRoundTripsAndRefusesEveryTruncation(t *testing.T) {
-	entry := Entry{KindPromisedCredit, 1 << 40, 300, []byte("{a}p"), []byte("{a}x"), []byte("{b}y"), bytes.Repeat([]byte("m"), 200)}
+	entry := Entry{KindPromisedCredit, 1 << 40, 300, []byte("{a}p"), []byte("{a}x"), []byte("{b}y"), bytes.Repeat([]byte("m"), 200), Entries("legs")}
 	encoded := entry.Append(nil)
 	var decoded Entry
 	if size := decoded.Decode(encoded); size != len(encoded) || !reflect.DeepEqual(decoded, entry) {
@@ -22,9 +22,9 @@ func TestEntryRoundTripsAndRefusesEveryTruncation(t *testing.T) {
 
 func TestHashCoversEverythingButTheMemo(t *testing.T) {
 	advance := func(entry Entry) Position { return Position{}.Advance(&entry, entry.Append(nil)) }
-	entry := Entry{KindCredit, 0, 5, []byte("p"), []byte("x"), []byte("y"), bytes.Repeat([]byte("m"), 200)}
+	entry := Entry{KindCredit, 0, 5, []byte("p"), []byte("x"), []byte("y"), bytes.Repeat([]byte("m"), 200), Entries("legs")}
 	withoutMemo, otherPayee := entry, entry
-	withoutMemo.Memo, otherPayee.To = nil, []byte("z")
+	withoutMemo.Memo, withoutMemo.Legs, otherPayee.To = nil, nil, []byte("z")
 	if !advance(entry).Matches(advance(withoutMemo)) || advance(entry).Matches(advance(otherPayee)) {
 		t.Fatalf("position=%+v, without the memo %+v, with another payee %+v", advance(entry), advance(withoutMemo), advance(otherPayee))
 	}

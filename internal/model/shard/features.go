@@ -5,6 +5,8 @@ package shard
 type Features struct {
 	// HasAtomic is true if ATOMIC is accepted.
 	HasAtomic bool
+	// HasChannels is true if a payment may leave its slot.
+	HasChannels bool
 	// RequiresWriteIdentity is true if the role payments refuses WATCH, a MULTI that writes, and each write without an identity.
 	RequiresWriteIdentity bool
 	// KeepsDamagedVote is true if a voter whose log has lost a known range of frames keeps its incarnation.
@@ -19,7 +21,7 @@ type Features struct {
 func (v FormatVersion) GetFeatures() Features {
 	isVersion5 := v >= FormatVersion5
 	return Features{
-		HasAtomic: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
+		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
 		HasRegionRules: isVersion5,
 	}
 }

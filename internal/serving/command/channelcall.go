@@ -49,7 +49,7 @@ const (
 func newChannelCall(name string, flags commandspec.Flags, run func(e *execution, result *ChannelResult) error) *Call {
 	spec := &definition{Spec: commandspec.Spec{Name: name, Flags: flags}}
 	spec.run = func(e *execution, call *Call) error {
-		if *call.channelResult = (ChannelResult{}); !e.transaction.FormatVersion().GetFeatures().HasAtomic {
+		if *call.channelResult = (ChannelResult{}); !e.transaction.FormatVersion().GetFeatures().HasChannels {
 			call.channelResult.Err = ErrChannelsUnsupported
 			return nil
 		}

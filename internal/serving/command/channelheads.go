@@ -144,7 +144,9 @@ func ReadChannels(reader Reader) (state channel.State, err error) {
 	if state.Inbound, err = listHeads(reader, prefixInbound, decodeInbound); err != nil {
 		return state, err
 	}
-	state.Held, err = readHeld(reader)
+	if state.Held, err = readHeld(reader); err == nil && state.BlockedCount > 0 {
+		state.Blocked, err = listBlocked(reader)
+	}
 	return state, err
 }
 

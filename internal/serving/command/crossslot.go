@@ -63,6 +63,9 @@ func (e *execution) sendPayment(call *Call, key paymentKeyState, destination int
 // writeDuplicate answers a TRANSFER whose payment_key has been debited, and not refunded.
 func (e *execution) writeDuplicate(call *Call, key paymentKeyState) (err error) {
 	if !key.isPending && !call.isCrossSlot() {
+		if key.route.number != 0 {
+			key.paidAt = e.getLatestGTID() // A leg of a group is credited after its debit.
+		}
 		e.writePaymentReply("duplicate", key.paidAt)
 		return nil
 	}

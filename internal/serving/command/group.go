@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 )
 
-// A group is the debited legs of one ATOMIC, named by its sequence. It asks each destination for a promise.
+// A group is the debited legs of one ATOMIC, named by a hash of its GTID. It asks each destination for a promise.
 // A rejection refunds every leg. The last promise releases them, and they can then only be credited. A
 // promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
 //
@@ -24,6 +26,9 @@ type groupProgress struct {
 	promises, credits []paymentRoute
 	creditTokens      []gtid.Token
 }
+
+// computeGroupID returns an id that is not 0. A sequence alone would be used again after a forced failover.
+func computeGroupID(debitedAt gtid.GTID) uint64 { return xxh3.Hash(appendGTID(nil, debitedAt))>>2 + 1 }
 
 func newGroupKey(prefix byte, group uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, group)
@@ -66,11 +71,8 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 
 func (e *execution) startGroup(collector *legCollector) error {
 	var progress groupProgress
-	held, group := channel.Held{HeldLegCount: int64(len(collector.legs))}, collector.route.number
 	clear(collector.amountByPayee)
-	for index, leg := range collector.legs {
-		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index)), leg.Append(e.writeBuffer[:0]))
-		held.HeldTotal += uint64(leg.Amount)
+	for _, leg := range collector.legs {
 		if destination := e.primary.GetKeyOwner(leg.To); destination != e.primary.Shard {
 			head, err := e.getOutbound(destination)
 			if err != nil {
@@ -80,6 +82,16 @@ func (e *execution) startGroup(collector *legCollector) error {
 			leg.Kind, leg.Amount, leg.Memo = channel.KindPromise, collector.amountByPayee[string(leg.To)], nil
 			progress.promises = append(progress.promises, e.appendEntry(head, &leg))
 		}
+	}
+	return e.holdLegs(collector.route.number, collector.legs, progress)
+}
+
+// holdLegs stores a new group of legs, which are debited.
+func (e *execution) holdLegs(group uint64, legs []channel.Entry, progress groupProgress) error {
+	held := channel.Held{HeldLegCount: int64(len(legs))}
+	for index, leg := range legs {
+		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index)), leg.Append(e.writeBuffer[:0]))
+		held.HeldTotal += uint64(leg.Amount)
 	}
 	e.putGroup(group, progress)
 	_, err := e.addHeld(held)
@@ -189,8 +201,15 @@ func (e *execution) releaseLegs(group uint64, progress *groupProgress) error {
 			}
 		}
 	}
+	var encodedLegs channel.Entries
+	for _, leg := range legs {
+		encodedLegs = leg.Append(encodedLegs)
+	}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		if leg := &legs[index].Entry; heads[index] != nil {
+			if !slices.Contains(heads[:index], heads[index]) {
+				leg.Legs, e.reservedSize = encodedLegs, e.reservedSize+len(encodedLegs)
+			}
 			progress.credits = append(progress.credits, e.appendEntry(heads[index], leg))
 		} else {
 			progress.setCreditToken(gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
@@ -221,7 +240,7 @@ func (e *execution) retryReleases(result *ChannelResult) error {
 // takeHeldLeg restores the release of entry, at route, if its debit has survived in a group.
 func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHeld bool, err error) {
 	legs, err := e.listLegs(entry.Group)
-	index := slices.IndexFunc(legs, func(leg heldLeg) bool { return bytes.Equal(leg.Append(nil), entry.Append(nil)) })
+	index := slices.IndexFunc(legs, func(leg heldLeg) bool { return bytes.Equal(leg.Key, entry.Key) })
 	if err != nil || index < 0 {
 		return false, err
 	}

@@ -60,6 +60,16 @@ func (e *execution) forceAmount(account []byte, amount int64) error {
 	return err
 }
 
+func listBlocked(reader Reader) (listed []channel.Blocked, err error) {
+	const maxListedCount = 100
+	err = reader.IterateElements([]byte{prefixBlocked}, []byte{prefixBlocked + 1}, false, func(_, value []byte) bool {
+		amount, size := binary.Varint(value)
+		listed = append(listed, channel.Blocked{Account: string(value[max(size, 0):]), Amount: amount})
+		return len(listed) < maxListedCount
+	})
+	return listed, err
+}
+
 // maxRetriedCount bounds the blocked amounts, and the waiting groups, that one transaction examines.
 const maxRetriedCount = 64
 

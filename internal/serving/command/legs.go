@@ -17,8 +17,8 @@ import (
 // MaxCrossSlotLegCount is the number of payments of one ATOMIC that may leave its slot.
 const MaxCrossSlotLegCount = 16
 
-// maxGroupSize bounds the arguments of such a request, because a later transaction writes its legs again.
-const maxGroupSize = 2 << 20
+// maxGroupSize bounds the arguments of such a request, because their release writes all legs once for each destination.
+const maxGroupSize = 256 << 10
 
 // checkCrossSlotLegs validates an ATOMIC, and sets hasCrossSlotLegs.
 func (c *Call) checkCrossSlotLegs() error {
@@ -85,7 +85,7 @@ func runCrossSlotBody(e *execution, call *Call) error {
 	}
 	collector := &legCollector{amountByPayee: map[string]int64{}}
 	if leavesShard {
-		collector.route = e.getGroupRoute(uint64(e.gtid.Sequence))
+		collector.route = e.getGroupRoute(computeGroupID(e.gtid))
 	}
 	e.collector = collector
 	err = runAtomicBody(e, call)

@@ -32,7 +32,7 @@ func (e *ChannelError) Error() string {
 	case "":
 		return fmt.Sprintf("payment_count=%d payments already wait for shard=%d, which is the most that shard=%d keeps", e.BacklogCount, e.ID.Destination, e.ID.Source)
 	case channel.StopUnconfirmed:
-		return fmt.Sprintf("shard=%d has not confirmed its channel from shard=%d; it needs a primary and format_version=5", e.ID.Destination, e.ID.Source)
+		return fmt.Sprintf("the channel from shard=%d to shard=%d is not open yet; a to_key in another slot needs a primary and format_version=5 on both", e.ID.Source, e.ID.Destination)
 	default:
 		return fmt.Sprintf(`the channel from shard=%d to shard=%d is stopped with reason=%s after a forced failover or restore; run "cascade reconcile"`,
 			e.ID.Source, e.ID.Destination, e.Stop)
@@ -107,7 +107,7 @@ func (e *execution) discardChannelChanges() {
 func (e *execution) appendEntry(head *channel.Outbound, entry *channel.Entry) paymentRoute {
 	const chunkSize, maxOverhead = 32 << 10, 64
 	// The entries outlive the transaction, and share chunks to spare it an allocation.
-	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Memo) + maxOverhead; cap(e.entryChunk) < size {
+	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Memo) + len(entry.Legs) + maxOverhead; cap(e.entryChunk) < size {
 		e.entryChunk = make([]byte, 0, max(size, chunkSize))
 	}
 	encoded := entry.Append(e.entryChunk)

@@ -74,10 +74,34 @@ func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, isRej
 		return nil
 	}
 	if entry.Kind == channel.KindPromisedCredit {
+		if err := e.restoreGroup(entry, result); err != nil {
+			return err
+		}
 		if isHeld, err := e.takeHeldLeg(route, entry); isHeld || err != nil {
 			return err
 		}
 	}
+	return e.restoreDebit(route, entry, isRejected, result)
+}
+
+// restoreGroup debits all legs of the group of entry, if that is lost. Each was promised. Those that
+// no destination turns out to have are released again once all their channels are open.
+func (e *execution) restoreGroup(entry *channel.Entry, result *ChannelResult) error {
+	if _, found, err := e.readGroup(entry.Group); found || err != nil || len(entry.Legs) == 0 {
+		return err
+	}
+	var legs []channel.Entry
+	for leg := range entry.Legs.List() {
+		if err := e.restoreDebit(e.getGroupRoute(entry.Group), leg, false, result); err != nil {
+			return err
+		}
+		legs = append(legs, *leg)
+	}
+	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
+	return e.holdLegs(entry.Group, legs, groupProgress{})
+}
+
+func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
 	if err := e.forceAmount(entry.From, -entry.Amount); err != nil {
 		return err
 	}

@@ -41,7 +41,9 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 		return err
 	}
 	if head.Stop == "" {
-		head.AgreedEpoch = e.gtid.Epoch
+		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch {
+			head.CreditedAt = receipt.CreditedAt // The earlier epoch may be lost, and its credits replayed.
+		}
 		err = e.settleEntries(head, receipt, mayWriteKeys, result)
 	}
 	if *head != stored {
@@ -115,7 +117,7 @@ func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Recei
 			head.Rejections, head.LastRefund = rejection.ExtendHash(head.Rejections), rejection.Number
 			settled.Rejected = append(settled.Rejected, rejection)
 		}
-		entry.Memo = nil
+		entry.Memo, entry.Legs = nil, nil
 		head.Settled, settled.Entries = queued.Position, entry.Append(settled.Entries)
 	}
 	if e.settledBuffer = settled.Entries; len(settled.Entries) > 0 {

@@ -57,6 +57,12 @@ func writeToken(reply *resp.Writer, token gtid.Token) {
 	reply.WriteBulk(token.Append(buffer[:0]))
 }
 
+func writeShortReply(reply *resp.Writer, status string, token gtid.Token) {
+	reply.WriteArray(2)
+	reply.WriteBulkString(status)
+	writeToken(reply, token)
+}
+
 func writeCreditedReply(reply *resp.Writer, status string, token, creditToken gtid.Token) {
 	reply.WriteArray(3)
 	reply.WriteBulkString(status)
@@ -86,9 +92,7 @@ func (t *Ticket) WriteReply(reply *resp.Writer) {
 	case t.IsDecided:
 		writeCreditedReply(reply, status, t.token, t.findCreditToken(t.Destination))
 	default:
-		reply.WriteArray(2)
-		reply.WriteBulkString("pending")
-		writeToken(reply, t.token)
+		writeShortReply(reply, "pending", t.token)
 	}
 }
 
@@ -120,11 +124,13 @@ func (t *Ticket) writeAtomicReply(reply *resp.Writer, status string) {
 	}
 	elements := resp.SplitArray(t.atomic.stored)
 	for _, leg := range t.atomic.legs {
+		var credited resp.Writer
 		if leg.isCrossSlot {
-			var credited resp.Writer
 			writeCreditedReply(&credited, "ok", t.token, t.findCreditToken(leg.destination))
-			elements[leg.index] = credited.Buffer
+		} else { // Its one token must cover its credit too.
+			writeShortReply(&credited, "ok", t.findCreditToken(leg.destination))
 		}
+		elements[leg.index] = credited.Buffer
 	}
 	reply.WriteArray(len(elements))
 	for _, element := range elements {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -97,8 +98,9 @@ func runTransfer(e *execution, call *Call) error {
 	case e.collector != nil:
 		return e.debitLeg(call, key)
 	case !call.isCrossSlot():
-	case !e.transaction.FormatVersion().GetFeatures().HasAtomic:
-		return newReplyError("CROSSSLOT to_key is in another slot, which needs format_version=5, and this shard has %d", e.transaction.FormatVersion())
+	case !e.transaction.FormatVersion().GetFeatures().HasChannels:
+		// A plain error would look final, although a delayed attempt can pay after the upgrade.
+		return &ChannelError{ID: channel.ID{Source: e.primary.Shard, Destination: e.primary.GetSlotOwner(call.transfer.toSlot)}, Stop: channel.StopUnconfirmed}
 	default:
 		if destination := e.primary.GetSlotOwner(call.transfer.toSlot); destination != e.primary.Shard {
 			return e.sendPayment(call, key, destination)

@@ -223,13 +223,13 @@ func (t *term) mayOpenSoon(shard int) bool {
 	return now-target.awaitedAt < timeouts.Default.HoldTimeout
 }
 
-// ListStatuses returns nil unless the node is the primary.
-func (s *Service) ListStatuses() (statuses []channel.Status) {
+// GetReport returns an empty report unless the node is the primary.
+func (s *Service) GetReport() (report channel.Report) {
 	epoch := s.options.Executor.Progress().LeaderEpoch
 	s.update(func() {
 		if s.term != nil && s.term.epoch == epoch {
-			statuses = s.term.dispatcher.ListStatuses()
+			report = s.term.dispatcher.GetReport()
 		}
 	})
-	return statuses
+	return report
 }

@@ -49,6 +49,9 @@ type Dispatcher struct {
 	isSurveying, isRetrying, isClosed bool
 	surveyAt                          time.Duration
 
+	// blockedCount is that of the last survey.
+	blockedCount int64
+
 	waiters    []*Waiter
 	groupWaits map[uint64][]wait
 }
@@ -105,16 +108,17 @@ func (d *Dispatcher) IsUnconfirmed(destination int) bool {
 	return destination != d.options.Shard && d.getSender(destination).head.Stop == channel.StopUnconfirmed
 }
 
-// ListStatuses returns the channels in order of destination.
-func (d *Dispatcher) ListStatuses() (statuses []channel.Status) {
+// GetReport describes what waits.
+func (d *Dispatcher) GetReport() channel.Report {
+	report := channel.Report{BlockedCount: d.blockedCount}
 	for destination, s := range d.channels {
-		if s != nil && s.hasHead {
-			statuses = append(statuses, channel.Status{
+		if s != nil && s.hasHead && (s.head.Stop != "" || s.last > s.delivered.Number) {
+			report.Channels = append(report.Channels, channel.Status{
 				Destination: destination, Stop: s.head.Stop, BacklogCount: s.last - s.delivered.Number, DelayMs: s.getDelay().Milliseconds(),
 			})
 		}
 	}
-	return statuses
+	return report
 }
 
 // Close ends the waiters. The dispatcher has no further effect.
@@ -157,7 +161,7 @@ func (d *Dispatcher) survey() {
 		if d.isSurveying, d.surveyAt = false, d.now+10*TickInterval; result == nil {
 			return
 		}
-		d.surveyAt = d.now + surveyInterval
+		d.surveyAt, d.blockedCount = d.now+surveyInterval, result.Held.BlockedCount
 		for _, head := range result.Heads {
 			s := d.getSender(head.Destination)
 			s.updateHead(head)

@@ -60,6 +60,28 @@ func (s *Store) Configure(settings command.Settings) {
 	s.interpreter = command.NewInterpreter(settings)
 }
 
+// Clone returns a copy of the data, which needs a call of Configure.
+func (s *Store) Clone() *Store {
+	return &Store{
+		Keys: maps.Clone(s.Keys), Elements: maps.Clone(s.Elements), records: maps.Clone(s.records), tombstones: maps.Clone(s.tombstones),
+		Version: s.Version, Next: s.Next, Now: s.Now,
+	}
+}
+
+// GetInterpreter returns the one that has executed the latest write.
+func (s *Store) GetInterpreter() *command.Interpreter { return s.interpreter }
+
+// ExecuteCall runs a call that no client sends.
+func (s *Store) ExecuteCall(call *command.Call) error {
+	s.Writes.Reset()
+	s.undo = nil
+	err := s.interpreter.Execute(call, nil, s, new(resp.Writer))
+	if s.Writes.Size() > 0 {
+		s.Next.Sequence++
+	}
+	return err
+}
+
 // Connection is one client of a Store.
 type Connection struct {
 	Store           *Store

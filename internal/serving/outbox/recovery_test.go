@@ -1,0 +1,215 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/serving/command"
+)
+
+func TestLostDebitsStopTheChannelUntilTheyAreRestored(t *testing.T) {
+	c := newCluster(t)
+	c.expect("TRANSFER {0}kept {0}a {1}a 1", "*3 ok @0 @1")
+	forceFailover := c.saveShard(0)
+	c.expect("TRANSFER {0}lost {0}a {1}a 60 MEMO rent", "*3 ok @0 @1")
+	c.expect("TRANSFER {0}rejected {0}a {1}unknown 5", "-NOACCOUNT ...")
+	forceFailover()
+	c.expect("TRANSFER {0}lost {0}a {1}a 60 MEMO rent", "-CHANNEL unconfirmed")
+	c.run(time.Second)
+	c.expect("TRANSFER {0}other {0}a {2}a 50", "*3 ok @0 @2")
+	c.failOver(0)
+	c.expect("TRANSFER {0}lost {0}a {1}a 60 MEMO rent", "-CHANNEL lost_debits") // Not INSUFFICIENT, which would be final.
+	c.expect(formatAtomic("legs", "TRANSFER {0}l1 {0}a {2}a 1", "TRANSFER {0}l2 {0}a {1}a 1"), "-CHANNEL lost_debits")
+
+	if overdrafts := c.repair(1); !slices.Equal(overdrafts, []string{tags.Replace("{0}a")}) {
+		t.Errorf("overdrafts=%q, expected the payer", overdrafts)
+	}
+	c.run(2 * time.Second)
+	c.expectBalances(-11, 100, 161, 150)
+	c.expect("TRANSFER {0}lost {0}a {1}a 60 MEMO rent", "*3 duplicate @0 @1")
+	c.expect("TRANSFER {0}rejected {0}a {1}unknown 5", "-NOACCOUNT ...")
+	c.expect("TRANSFER {0}new {0}a {1}a 1 MINBALANCE -99", "*3 ok @0 @1")
+}
+
+func TestLostCreditsStopTheChannelUntilTheyAreReplayed(t *testing.T) {
+	c := newCluster(t)
+	forceFailover := c.saveShard(1)
+	c.expect("SET {1}opened 0", "+OK")
+	c.expect("TRANSFER {0}lost {0}a {1}opened 10", "*3 ok @0 @1")
+	c.expect("TRANSFER {0}rejected {0}a {1}late 5", "-NOACCOUNT ...")
+	c.run(time.Second)
+	forceFailover()
+	c.expect("SET {1}late 0", "+OK")
+	c.expect("TRANSFER {0}waiting {0}a {1}a 2", "*2 pending @0")
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL lost_credits")
+	c.expectBalances(88, 100, 100, 100)
+
+	c.repair(1)
+	c.run(2 * time.Second)
+	c.expect("MGET {1}a {1}opened {1}late", "*3 102 10 0")
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "*3 ok @0 @1")
+}
+
+func TestIdleChannelNoticesLostCredits(t *testing.T) {
+	c := newCluster(t)
+	forceFailover := c.saveShard(1)
+	c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
+	c.run(time.Second)
+	forceFailover()
+	c.run(11 * time.Second)
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL lost_credits")
+	c.repair(1)
+	c.run(time.Second)
+	if outbound, _ := c.readEnds(1); outbound.CreditedAt.Epoch != c.shards[1].store.Next.Epoch {
+		t.Fatalf("outbound=%+v gives retries a credit token of the lost history", outbound)
+	}
+}
+
+func TestUnsettledLossesNeedNoRepair(t *testing.T) {
+	c := newCluster(t)
+	c.isLost = dropTo(1)
+	c.expect("TRANSFER {0}paid {0}a {1}a 10", "*2 pending @0")
+	c.expect("TRANSFER {0}rejected {0}a {1}unknown 5", "*2 pending @0")
+	loseSettlements, loseCredits := c.saveShard(0), c.saveShard(1)
+	c.isLost, c.shards[0].isStalled = nil, true
+	c.run(5 * time.Second)
+	loseCredits()
+	c.failOver(0)
+	c.run(5 * time.Second)
+	c.expectBalances(90, 100, 110, 100)
+	loseSettlements()
+	c.run(5 * time.Second)
+	c.expectBalances(90, 100, 110, 100)
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "*3 ok @0 @1")
+}
+
+// delayDeliveries drops the deliveries to shard 1 that have entries, and returns where it keeps the first.
+func (c *cluster) delayDeliveries() *channel.Delivery {
+	var delayed channel.Delivery
+	c.isLost = func(delivery channel.Delivery) bool {
+		if delayed.Entries == nil && len(delivery.Entries) > 0 {
+			delayed = delivery
+		}
+		return delivery.Destination == 1 && len(delivery.Entries) > 0
+	}
+	return &delayed
+}
+
+func TestPrimaryOfALostHistoryCannotDeliver(t *testing.T) {
+	c := newCluster(t)
+	forceFailover, delayed := c.saveShard(0), c.delayDeliveries()
+	c.expect("TRANSFER {0}lost {0}a {1}a 10", "*2 pending @0")
+	forceFailover()
+	c.isLost = nil
+	c.run(time.Second)
+	c.deliver(*delayed)
+	c.expectBalances(100, 100, 100, 100)
+	c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
+}
+
+func TestReceiptOfAnEarlierEpochOpensNoChannel(t *testing.T) {
+	c := newCluster(t)
+	forceFailover := c.saveShard(0)
+	early := c.deliver(channel.Delivery{Header: channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: c.shards[0].store.Next.Epoch}})
+	c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
+	forceFailover()
+	c.shards[0].commit(command.NewSettlementCall(early, false))
+	c.expect("TRANSFER {0}lost {0}a {1}a 10", "-CHANNEL unconfirmed")
+}
+
+func TestRestoreToAnEarlierEpochIsFencedUntilRepaired(t *testing.T) {
+	c := newCluster(t)
+	first := c.shards[0]
+	c.saveShard(0)()
+	c.run(time.Second)
+	c.startEpoch(0, first.store, first.history, c.shards[0].store.Next.Epoch-1)
+	c.run(time.Second)
+	c.expect("TRANSFER {0}p {0}a {1}a 10", "-CHANNEL fenced")
+	c.commitRepair(1, command.NewReplayCall, channel.ID{Destination: 1}, channel.Batch{})
+	c.run(time.Second)
+	c.expect("TRANSFER {0}p {0}a {1}a 10", "*3 ok @0 @1")
+}
+
+func TestEndsWithDifferentEntriesStayStopped(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		c := newCluster(t)
+		restoreSource, restoreDestination := c.saveShard(0), c.saveShard(1)
+		c.expect("TRANSFER {0}first {0}a {1}a 10", "*3 ok @0 @1")
+		returnToFirstHistory := c.saveShard(1)
+		restoreSource()
+		restoreDestination()
+		c.run(time.Second)
+		if hasBacklog {
+			c.isLost = dropTo(1)
+			c.expect("TRANSFER {0}second {0}a {1}a 20", "*2 pending @0")
+			c.expect("TRANSFER {0}third {0}a {1}a 30", "*2 pending @0")
+		}
+		returnToFirstHistory()
+		c.isLost = nil
+		c.expect("TRANSFER {0}second {0}a {1}a 20", "*2 pending @0")
+		c.run(5 * time.Second)
+		c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL diverged")
+		c.expect("HGET {0}second status", "pending")
+		c.expect("GET {1}a", "110")
+	}
+}
+
+func TestEndsWithDifferentOutcomesStayStopped(t *testing.T) {
+	c := newCluster(t)
+	forceFailover, delayed := c.saveShard(1), c.delayDeliveries()
+	c.expect("SET {1}opened 0", "+OK")
+	c.expect("TRANSFER {0}p {0}a {1}opened 10", "*2 pending @0")
+	c.isLost = nil
+	c.run(5 * time.Second)
+	forceFailover()
+	c.deliver(*delayed) // It is rejected this time, and the source has settled it as credited.
+	c.run(11 * time.Second)
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL diverged")
+}
+
+func TestDestinationDecidesOnlyItsOwnSlots(t *testing.T) {
+	c := newCluster(t)
+	entry := channel.Entry{Kind: channel.KindCredit, Amount: 1, Key: []byte("p"), From: []byte("a"), To: []byte(tags.Replace("{2}a"))}
+	header := channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: c.shards[0].store.Next.Epoch}
+	if receipt := c.deliver(channel.Delivery{Header: header, Entries: entry.Append(nil)}); receipt.Applied.Number != 0 {
+		t.Fatalf("receipt=%+v for an account of another shard", receipt)
+	}
+}
+
+func TestLostGroupIsRestoredWithAllItsLegs(t *testing.T) {
+	for _, isDebitLost := range []bool{true, false} {
+		for _, isSecondCreditDelivered := range []bool{true, false} {
+			c := newCluster(t)
+			c.expect("SET {0}b 0", "+OK")
+			forceFailover := c.saveShard(0)
+			c.isLost = dropTo(2)
+			c.expect(formatAtomic("legs", fourLegs...), "*3 pending @0 *0")
+			if !isDebitLost {
+				forceFailover = c.saveShard(0)
+			}
+			c.isLost = func(delivery channel.Delivery) bool {
+				return !isSecondCreditDelivered && delivery.Destination == 2 && delivery.Previous.Number > 0
+			}
+			c.run(5 * time.Second)
+			c.expect("GET {1}a", "101")
+			forceFailover()
+			c.isLost = nil
+			c.run(5 * time.Second)
+			if reply := c.send(formatAtomic("legs", fourLegs...)); reply != "-CHANNEL lost_debits" && reply != "*3 pending @0 *0" {
+				t.Fatalf("reply=%q before the repair", reply)
+			}
+			for _, destination := range []int{1, 2} {
+				c.repair(destination)
+				c.run(5 * time.Second)
+			}
+			c.expectBalances(85, 102, 101, 104)
+			c.expect("GET {0}b", "8")
+			c.expect(formatAtomic("retry", fourLegs...), "*3 duplicate @0 *0")
+			if state := c.readChannels(0); state.Held != (channel.Held{}) || state.Outbound[0].Stop != "" || state.Outbound[1].Stop != "" {
+				t.Fatalf("state=%+v after the repair", state)
+			}
+		}
+	}
+}
