@@ -65,6 +65,7 @@ func NewRootCommand() *cobra.Command {
 		newDrainCommand(),
 		newUndrainCommand(),
 		newRebalanceCommand(),
+		newMoveRegionCommand(),
 		newOperationsCommand(),
 	)
 	addGroup(root, "Restart and upgrade:",

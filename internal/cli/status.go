@@ -114,6 +114,24 @@ func describeShardTolerance(shard adminapi.ShardStatus) string {
 	return describeTolerance(shard.Tolerance, "voter")
 }
 
+// describeRegionLoss says what the loss of a region would do now.
+func describeRegionLoss(shard adminapi.ShardStatus) string {
+	loss := shard.RegionLoss
+	switch {
+	case loss == nil:
+		return "unknown"
+	case loss.Survives:
+		return "survived"
+	case loss.Loses == adminapi.LossRecent && loss.MaxRegionLagMs > 0:
+		return fmt.Sprintf("loses %s, at most %s", formatMilliseconds(float64(loss.LossMs)), formatMilliseconds(float64(loss.MaxRegionLagMs)))
+	case loss.Loses == adminapi.LossRecent:
+		return "loses " + formatMilliseconds(float64(loss.LossMs))
+	case loss.Loses == adminapi.LossNothing:
+		return "stops writes (" + strings.Join(loss.CriticalRegions, ", ") + ")"
+	}
+	return "loses everything"
+}
+
 // describeMaxLag counts an unreachable node by its silence, unless the controller itself may be cut off.
 func describeMaxLag(shard adminapi.ShardStatus, nodes ...adminapi.NodeStatus) string {
 	maxLag, isComplete := 0.0, true
@@ -159,7 +177,7 @@ func describeHealth(shard adminapi.ShardStatus) string {
 }
 
 func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
-	fmt.Fprintln(table, "\nSHARD\tEPOCH\tPRIMARY\tZONE\tRULE\tACK SET\tREACHABLE\tMAX LAG\tBACKUP\tSURVIVES\tHEALTH")
+	fmt.Fprintln(table, "\nSHARD\tEPOCH\tPRIMARY\tZONE\tRULE\tACK SET\tREACHABLE\tMAX LAG\tBACKUP\tSURVIVES\tREGION LOSS\tHEALTH")
 	for _, shard := range shards {
 		reachableCount := 0
 		for _, node := range shard.Nodes {
@@ -178,8 +196,8 @@ func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
 		if len(shard.Warnings) > 1 {
 			health += fmt.Sprintf(" (and %d more)", len(shard.Warnings)-1)
 		}
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d/%d\t%s\t%s\t%s\t%s\n", shard.ID, shard.Epoch, cmp.Or(shard.Primary, "-"), cmp.Or(primary.Zone, "-"),
-			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), lag, describeBackup(shard), describeShardTolerance(shard), health)
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d/%d\t%s\t%s\t%s\t%s\t%s\n", shard.ID, shard.Epoch, cmp.Or(shard.Primary, "-"), cmp.Or(primary.Zone, "-"),
+			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), lag, describeBackup(shard), describeShardTolerance(shard), describeRegionLoss(shard), health)
 	}
 }
 
@@ -199,6 +217,7 @@ func printTree(table io.Writer, shard adminapi.ShardStatus) {
 	fmt.Fprintf(table, "\nshard %d: %s, %sepoch %d, rule %s, ack set [%s]\n",
 		shard.ID, describeHealth(shard), qualifier, shard.Epoch, cmp.Or(shard.Rule, "none"), strings.Join(shard.AckSet, " "))
 	fmt.Fprintf(table, "survives %s; backup: %s\n", describeShardTolerance(shard), describeBackup(shard))
+	fmt.Fprintf(table, "primary region: %s; region loss: %s\n", cmp.Or(shard.PrimaryRegion, "none"), describeRegionLoss(shard))
 	printWarnings(table, shard.Warnings)
 	fmt.Fprintln(table, "NODE\tROLE\tZONE\tSTATE\tAPPLIED\tLAG\tADDRESS\tNOTES")
 	printer := treePrinter{table, shard, make(map[string]bool)}

@@ -134,6 +134,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 		ShardClock:       h.shardClock,
 		GetService:       r.getService,
 		GetApplied:       d.engine.AppliedSequence,
+		MaxRegionLag:     h.Cluster.Settings.MaxRegionLag,
 		State:            h.directory.State(),
 		HostMarks:        h.getHostMarks(),
 		OwnsIncarnation:  h.ownsIncarnation,

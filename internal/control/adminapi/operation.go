@@ -30,6 +30,7 @@ const (
 	KindReaddress      Kind = "readdress"       // Members
 	KindSetRole        Kind = "set_role"        // Nodes, Role
 	KindSetRule        Kind = "set_rule"        // Shard, Rule
+	KindMoveRegion     Kind = "move_region"     // Region, optional Shard
 	KindPause          Kind = "pause"           // Shard
 	KindResume         Kind = "resume"          // Shard
 	KindVerify         Kind = "verify"          // optional Shard
@@ -132,6 +133,8 @@ type Step struct {
 	StoreID string `json:"store_id,omitempty"`
 	// Successor is the planned primary, if the step changes it.
 	Successor string `json:"successor,omitempty"`
+	// Voters lists the voters that a move gives the shard in its new region.
+	Voters []string `json:"voters,omitempty"`
 	// These are the reports of the kinds that have one.
 	Reconciliation *Reconciliation `json:"reconciliation,omitempty"`
 	Verification   *Verification   `json:"verification,omitempty"`

@@ -51,6 +51,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindReaddress:      {[]string{"members"}, nil, shortTimeout},
 	KindSetRole:        {[]string{"nodes", "role"}, nil, fleetTimeout},
 	KindSetRule:        {[]string{"shard", "rule"}, nil, shortTimeout},
+	KindMoveRegion:     {[]string{"region"}, []string{"shard"}, fleetTimeout},
 	KindPause:          {[]string{"shard"}, nil, shortTimeout},
 	KindResume:         {[]string{"shard"}, nil, shortTimeout},
 	KindVerify:         {nil, []string{"shard"}, longTimeout},

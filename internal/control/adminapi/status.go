@@ -70,6 +70,10 @@ type ShardStatus struct {
 	Healthy bool `json:"healthy"`
 	// Tolerance is zero unless the shard is writable.
 	Tolerance Tolerance `json:"tolerance"`
+	// PrimaryRegion is where the primary belongs, if any region is preferred.
+	PrimaryRegion string `json:"primary_region,omitempty"`
+	// RegionLoss is nil unless a working primary answers.
+	RegionLoss *RegionLoss `json:"region_loss,omitempty"`
 	// Paused is true while an operator has paused the shard's automation.
 	Paused bool `json:"paused,omitempty"`
 	// Warnings says why the shard is not healthy, and names missing nodes.

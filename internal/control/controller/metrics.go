@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -35,6 +36,18 @@ var shardMetrics = []shardMetric{
 	}},
 	{"tolerates_zone_failure", "1 if any one zone may fail without stopping writes.", func(shard adminapi.ShardStatus) float64 {
 		return convertToGauge(shard.Tolerance.Zone)
+	}},
+	{"tolerates_region_failure", "1 if any one region may fail without stopping or losing writes.", func(shard adminapi.ShardStatus) float64 {
+		return convertToGauge(shard.RegionLoss != nil && shard.RegionLoss.Survives)
+	}},
+	{"region_loss_seconds", "Span of the writes that only the primary's region holds: +Inf for all, and NaN without a primary.", func(shard adminapi.ShardStatus) float64 {
+		switch {
+		case shard.RegionLoss == nil:
+			return math.NaN()
+		case shard.RegionLoss.Loses == adminapi.LossEverything:
+			return math.Inf(1)
+		}
+		return float64(shard.RegionLoss.LossMs) / 1000
 	}},
 	{"paused", "1 while an operator has paused failover and tree repair.", func(shard adminapi.ShardStatus) float64 {
 		return convertToGauge(shard.Paused)

@@ -28,7 +28,7 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 	status := adminapi.ShardStatus{
 		ID: view.ID, Epoch: view.Record.PrimaryEpoch, Primary: view.Record.Primary, AckSet: durability.ListIDs(view.Record.AckSet),
 		Rule: view.Record.Rule, Writable: view.IsWritable(), Paused: view.Layout.Paused, FormatVersion: view.GetFormatVersion(),
-		Unknown: view.IsStateUnknown(), Backup: describeBackup(view, o.Time),
+		Unknown: view.IsStateUnknown(), Backup: describeBackup(view, o.Time), PrimaryRegion: view.Layout.GetPrimaryRegion(),
 	}
 	if _, delay := planner.PlanFormat(stored, o.Controllers, o.IsFormatHeld); delay != nil && stored.Exists() {
 		status.FormatDetail = delay.Error()
@@ -40,7 +40,11 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 	}
 	if status.Writable {
 		status.Tolerance = view.GetTolerance()
+		status.RegionLoss = new(view.AssessRegionLoss(o.Time))
 		status.Warnings = listRisks(status)
+	}
+	if wait := view.Health[view.Record.Primary].Status.RegionWait; status.Writable && wait != "" {
+		status.Writable, status.Warnings = false, append([]string{"writes are refused: " + wait}, status.Warnings...)
 	}
 	faults := slices.Concat(o.listAddressFaults(view), planner.ListWarnings(stored), diskFaults)
 	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, listBudgetWarnings(status.Nodes), o.listStoreAccessWarnings(view)), len(faults) == 0
@@ -54,6 +58,8 @@ func listRisks(status adminapi.ShardStatus) []string {
 	switch {
 	case status.Paused:
 		return []string{fmt.Sprintf("no failover is possible: automation is paused until `cascade resume %d`", status.ID)}
+	case status.Tolerance.NodeCount > 0 && status.Rule == durability.RegionMajority && len(status.RegionLoss.CriticalRegions) > 0:
+		return []string{"writes stop if region " + strings.Join(status.RegionLoss.CriticalRegions, " or ") + " is lost"}
 	case status.Tolerance.NodeCount > 0:
 		return nil
 	case len(critical) == 0 || slices.Contains(critical, status.Primary):

@@ -40,6 +40,7 @@ func DescribeChanges(before, after Shard) []string {
 		changes.addIf(!isMember, "remove %s", node.ID)
 	}
 	changes.addIf(after.Layout.Rule != before.Layout.Rule, "change the rule to %s", string(after.Layout.Rule))
+	changes.addIf(after.Layout.PrimaryRegion != before.Layout.PrimaryRegion, "set the primary region to %s", after.Layout.PrimaryRegion)
 	changes.addIf(after.Layout.Paused && !before.Layout.Paused, "%s failover and tree repair", "pause")
 	changes.addIf(!after.Layout.Paused && before.Layout.Paused, "%s failover and tree repair", "resume")
 

@@ -31,7 +31,8 @@ type Operation struct {
 	balancesPrimaries bool
 	// reportsSuccessor is true if the step's result is the new primary, even if a failover has chosen it.
 	reportsSuccessor bool
-	// Either function may be nil.
+	// Any function may be nil. prepareStep records the choices that the stages must keep when another controller resumes them.
+	prepareStep func(adminapi.Request, Shard, *adminapi.Step) error
 	buildStages func(stageInput) []Stage
 	addIntents  func(adminapi.Request, *intents)
 }
@@ -60,6 +61,7 @@ var operations = map[adminapi.Kind]Operation{
 	adminapi.KindRemoveHost:     removalOperation,
 	adminapi.KindReplaceNode:    replacementOperation,
 	adminapi.KindReplaceHost:    replacementOperation,
+	adminapi.KindMoveRegion:     regionMoveOperation,
 	adminapi.KindPause:          definePause(true),
 	adminapi.KindResume:         definePause(false),
 	adminapi.KindReconcile:      {Procedure: ProcedureReconcile},

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -89,10 +90,7 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.
 	for _, shard := range shards {
 		step := adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch, Primary: shard.Record.Primary, Successor: successors[shard.ID]}
 		step.StoreID = shard.Record.StoreID
-		result, err := simulate(shard, buildStages(request, step, load.getCost))
-		if err == nil {
-			err = checkRegionRule(shard, result)
-		}
+		result, err := simulateStep(request, &step, shard, load.getCost)
 		if err != nil {
 			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
 			continue
@@ -110,6 +108,7 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.
 		if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), fullCopyVoterCount) {
 			step.Changes = append(step.Changes, fmt.Sprintf("warning: only %d voters remain in the ack set, so each write has fewer copies", count))
 		}
+		step.Changes = append(step.Changes, listRegionWarnings(request, shard, result)...)
 		steps = append(steps, step)
 	}
 	if len(refusals) > 0 {
@@ -125,6 +124,20 @@ func JoinErrors(errs []error) error {
 		errs = append(errs[:maxCount:maxCount], fmt.Errorf("and %d more shards", len(errs)-maxCount))
 	}
 	return errors.Join(errs...)
+}
+
+// simulateStep prepares step, and returns the shard after it.
+func simulateStep(request adminapi.Request, step *adminapi.Step, shard Shard, getCost successorCost) (Shard, error) {
+	if prepare := GetOperation(request).prepareStep; prepare != nil {
+		if err := prepare(request, shard, step); err != nil {
+			return shard, err
+		}
+	}
+	result, err := simulate(shard, buildStages(request, *step, getCost))
+	if err != nil {
+		return result, err
+	}
+	return result, cmp.Or(checkRegionRule(shard, result), checkRegionLag(shard, result))
 }
 
 // simulate returns the shard after stages, assuming that no node fails.

@@ -3,7 +3,10 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -71,4 +74,31 @@ func (s Shard) isPlaceholder(node topology.NodeSpec) bool {
 	isAvailable := func(member durability.Member) bool { return slices.ContainsFunc(available, matchNode(member.ID)) }
 	return s.Record.Rule == durability.RegionMajority && isVoter(node) && !slices.Contains(listRegions(available), node.Region) &&
 		s.IsWritable() && !s.IsChangingAckSet(s.Record.Primary) && s.Record.IsSatisfied(isAvailable)
+}
+
+func (s Shard) getMaxRegionLag() time.Duration { return s.Health[s.Record.Primary].Status.MaxRegionLag }
+
+// checkRegionLag refuses to take the last other region out of service while max_region_lag makes replies depend on one (R1).
+func checkRegionLag(before, after Shard) error {
+	countRegions := func(s Shard) int {
+		return len(listRegions(s.selectNodes(func(node topology.NodeSpec) bool { return !node.Drained })))
+	}
+	if before.getMaxRegionLag() > 0 && countRegions(after) < min(countRegions(before), 2) {
+		return fmt.Errorf("writes would stop: max_region_lag=%s needs a node in a second region", before.getMaxRegionLag())
+	}
+	return nil
+}
+
+// listRegionWarnings returns those of Step.Changes that concern regions.
+func listRegionWarnings(request adminapi.Request, before, after Shard) (warnings []string) {
+	if primary := after.Layout.Nodes[after.Record.Primary]; primary.ID != before.Record.Primary && !after.isInPrimaryRegion(primary) {
+		warnings = append(warnings, fmt.Sprintf("warning: the primary returns to primary_region=%s once a voter there is in service; `cascade move-region` changes that",
+			after.Layout.GetPrimaryRegion()))
+	}
+	if request.Kind == adminapi.KindMoveRegion {
+		if zones := after.predictTolerance().CriticalZones; len(zones) > 0 && before.predictTolerance().Zone {
+			warnings = append(warnings, "warning: the shard will not survive the loss of zone "+strings.Join(zones, " or "))
+		}
+	}
+	return warnings
 }

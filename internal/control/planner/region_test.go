@@ -1,9 +1,15 @@
 package planner
 
 import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -51,6 +57,87 @@ func TestPrimaryRegionDefaultsToMostVoters(t *testing.T) {
 		}
 		if region := layout.BuildPlan().PrimaryRegion; region != test.expected {
 			t.Errorf("%+v: region=%q", test, region)
+		}
+	}
+}
+
+func newMove(region string) adminapi.Request {
+	return adminapi.Request{Kind: adminapi.KindMoveRegion, Region: region}
+}
+
+func newRegionRule() adminapi.Request {
+	return adminapi.Request{Kind: adminapi.KindSetRule, Shard: new(0), Rule: durability.RegionMajority}
+}
+
+func TestMoveExchangesRoles(t *testing.T) {
+	moved := mustExecute(t, newShard(0), newMove("east"))
+	expected := []string{"east-reader0", "east-reader1", "east-reader2", "east-reader5", "east-reader6"}
+	if voters := listIDs(moved.selectNodes(isVoter)); !slices.Equal(voters, expected) || getPrimaryRegion(moved) != "east" || countFeeds(repair(moved), "home") != MaxFeedCount {
+		t.Fatalf("voters=%v primary=%s parents=%v", voters, moved.Record.Primary, moved.Layout.Parents)
+	}
+	if repeated := mustExecute(t, moved, newMove("east")); !repeated.Layout.Equal(moved.Layout) || repeated.Record.Primary != moved.Record.Primary {
+		t.Errorf("a repeated move makes changes=%v", DescribeChanges(moved, repeated))
+	}
+	if returned := mustExecute(t, moved, newMove("home")); !maps.Equal(returned.Layout.Nodes, newShard(0).Layout.Nodes) {
+		t.Errorf("the move back leaves changes=%v", DescribeChanges(newShard(0), returned))
+	}
+}
+
+func TestMoveKeepsVotersUnderRegionMajority(t *testing.T) {
+	spread := mustExecute(t, newSpreadShard(0, "home"), newRegionRule())
+	if moved := mustExecute(t, spread, newMove("west")); moved.Record.Primary != "v5" || !maps.Equal(moved.Layout.Nodes, spread.Layout.Nodes) {
+		t.Errorf("changes=%v", DescribeChanges(spread, moved))
+	}
+}
+
+func TestRegionRequestsAreRefused(t *testing.T) {
+	spread := mustExecute(t, newSpreadShard(0, "home"), newRegionRule())
+	bounded := changeHealth(mustExecute(t, newShard(0), newDrain("west")), "v1", func(health *Health) { health.Status.MaxRegionLag = time.Second })
+	for _, test := range []struct {
+		shard    Shard
+		request  adminapi.Request
+		expected string
+	}{
+		{newShard(0), newRegionRule(), "writes would stop"},
+		{settle(setCondition(newSpreadShard(0, "home"), Down, "v5")), newRegionRule(), "needs working voters in 3 regions"},
+		{spread, adminapi.Request{Kind: adminapi.KindRemoveNode, Nodes: []string{"v3"}}, "region=home has 2 of the 4 voters"},
+		{spread, adminapi.Request{Kind: adminapi.KindRemoveNode, Nodes: []string{"v5"}}, "use `cascade replace-node`"},
+		{spread, adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{"east-reader0"}, Role: shard.RoleVoter}, "region=east has 3 of the 6 voters"},
+		{newShard(0), newMove("north"), "no node in region=north"},
+		{mustExecute(t, newShard(0), newDrain("east1")), newMove("east"), "in two zones"},
+		{bounded, newDrain("east"), "max_region_lag=1s needs a node in a second region"},
+	} {
+		if _, err := execute(test.shard, test.request); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%v: error=%v, expected %q", test.request, err, test.expected)
+		}
+	}
+}
+
+func TestAssessRegionLoss(t *testing.T) {
+	now, spread := time.Unix(100, 0), mustExecute(t, newSpreadShard(0, "home"), newRegionRule())
+	spread.Record.IsPrimaryOptional = true
+	lagging, lone := newShard(0), newShard(0)
+	for id, node := range lagging.Layout.Nodes {
+		if node.Region != "home" {
+			lagging = changeHealth(lagging, id, func(health *Health) {
+				health.Status.LagMs, health.Reachable, health.HeardAt = 70, false, now.Add(-time.Second)
+			})
+			lone = changeHealth(lone, id, func(health *Health) { *health = Health{} })
+		}
+	}
+	bounded := changeHealth(lagging, "v1", func(health *Health) { health.Status.MaxRegionLag = 500 * time.Millisecond })
+	for name, test := range map[string]struct {
+		shard    Shard
+		expected adminapi.RegionLoss
+	}{
+		"spread":       {spread, adminapi.RegionLoss{Survives: true, Loses: adminapi.LossNothing}},
+		"without west": {setCondition(spread, Down, "v5"), adminapi.RegionLoss{CriticalRegions: []string{"east", "home"}, Loses: adminapi.LossNothing}},
+		"lagging":      {lagging, adminapi.RegionLoss{CriticalRegions: []string{"home"}, Loses: adminapi.LossRecent, LossMs: 1070}},
+		"bounded":      {bounded, adminapi.RegionLoss{CriticalRegions: []string{"east", "home", "west"}, Loses: adminapi.LossRecent, LossMs: 500, MaxRegionLagMs: 500}},
+		"lone":         {lone, adminapi.RegionLoss{CriticalRegions: []string{"home"}, Loses: adminapi.LossEverything}},
+	} {
+		if actual := test.shard.AssessRegionLoss(now); !reflect.DeepEqual(actual, test.expected) {
+			t.Errorf("%s: %+v, expected %+v", name, actual, test.expected)
 		}
 	}
 }

@@ -50,37 +50,53 @@ func survivesFailures[T any](members []T, firstIndex, failureCount int, canConti
 // GetTolerance returns the further failures after which the shard commits again without
 // an operator. Drained voters count as failed, since they may be switched off at any time.
 func (s Shard) GetTolerance() adminapi.Tolerance {
+	s, membership := s.observeMembership()
+	return s.measureTolerance(membership)
+}
+
+// observeMembership returns the shard without the health of its disconnected nodes, and the membership in force.
+func (s Shard) observeMembership() (Shard, durability.Membership) {
 	// A voter without a stream may answer the controller and yet be cut off from the other voters.
 	s.Health = maps.Clone(s.Health)
 	maps.DeleteFunc(s.Health, func(_ string, health Health) bool { return health.Status.State == shard.StateConnecting })
 	if report, found := s.findNewestReport(); found {
-		return s.measureTolerance(report.Membership)
+		return s, report.Membership
 	}
-	return s.predictTolerance()
+	return s, s.predictMembership()
 }
 
 // predictTolerance is GetTolerance once the voters have settled on the record's ack set.
 func (s Shard) predictTolerance() adminapi.Tolerance {
+	return s.measureTolerance(s.predictMembership())
+}
+
+func (s Shard) predictMembership() durability.Membership {
 	membership := durability.Membership{Current: s.Record.Configuration}
 	membership.Current.Rule = s.Layout.Rule
-	return s.measureTolerance(membership)
+	return membership
 }
 
 func (s Shard) measureTolerance(membership durability.Membership) adminapi.Tolerance {
-	working := s.selectNodes(func(node topology.NodeSpec) bool {
+	getLocation := func(voter topology.NodeSpec) (string, string) { return voter.ID, voter.Zone }
+	return MeasureTolerance(s.listWorkingVoters(), getLocation, func(survivors []topology.NodeSpec) bool { return s.canContinue(membership, survivors) })
+}
+
+func (s Shard) listWorkingVoters() []topology.NodeSpec {
+	return s.selectNodes(func(node topology.NodeSpec) bool {
 		return belongsInAckSet(node) && s.Health[node.ID].Reachable && !s.Health[node.ID].Status.IsSyncStalled && findOutcome(s, node.ID) != Down
 	})
-	getLocation := func(voter topology.NodeSpec) (string, string) { return voter.ID, voter.Zone }
-	return MeasureTolerance(working, getLocation, func(survivors []topology.NodeSpec) bool {
-		isPresent := func(member durability.Member) bool {
-			return slices.ContainsFunc(survivors, matchNode(member.ID)) && s.answersFor(member)
-		}
-		if !slices.ContainsFunc(survivors, matchNode(s.Record.Primary)) {
-			return !s.Layout.Paused && membership.IsWonBy(isPresent) && s.canMeetRule(survivors)
-		}
-		next := s.buildConfiguration(s.Record.Primary, survivors)
-		return membership.IsSatisfied(isPresent) || s.getRequirements().IsViable(next) && membership.Change(membership.Epoch, next).IsSatisfied(isPresent)
-	})
+}
+
+// canContinue reports whether the shard commits again without an operator if only survivors work.
+func (s Shard) canContinue(membership durability.Membership, survivors []topology.NodeSpec) bool {
+	isPresent := func(member durability.Member) bool {
+		return slices.ContainsFunc(survivors, matchNode(member.ID)) && s.answersFor(member)
+	}
+	if !slices.ContainsFunc(survivors, matchNode(s.Record.Primary)) {
+		return !s.Layout.Paused && membership.IsWonBy(isPresent) && s.canMeetRule(survivors)
+	}
+	next := s.buildConfiguration(s.Record.Primary, survivors)
+	return membership.IsSatisfied(isPresent) || s.getRequirements().IsViable(next) && membership.Change(membership.Epoch, next).IsSatisfied(isPresent)
 }
 
 // answersFor reports whether the running process counts as member (D8, D10).

@@ -62,6 +62,9 @@ type Settings struct {
 	MinAckSetSize int `yaml:"min_ack_set_size"`
 	// PrimaryRegion is where the primaries of new shards belong. Empty means the region with most voters.
 	PrimaryRegion string `yaml:"primary_region,omitempty"`
+	// MaxRegionLag, unless 0, bounds the acknowledged writes that the loss of the primary's region loses. It is off by default, because
+	// replies then depend on another region, and each failover waits for one. Turn it on if the loss must be bounded (journal/region-lag.md).
+	MaxRegionLag time.Duration `yaml:"max_region_lag,omitempty"`
 	// MaxConnections bounds the client connections of a node.
 	MaxConnections int `yaml:"max_connections"`
 	// ClientBufferSize bounds the requests and replies that a node holds for all

@@ -46,3 +46,14 @@ func (c *Cluster) CheckControllerRegions(rule durability.Rule) error {
 	}
 	return nil
 }
+
+// spansRegions reports whether shardID has nodes in more than one region.
+func (c *Cluster) spansRegions(shardID int) bool {
+	regions := make(map[string]bool)
+	for _, node := range c.Nodes {
+		if node.Shard == shardID {
+			regions[node.Region] = true
+		}
+	}
+	return len(regions) > 1
+}

@@ -48,7 +48,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	v.checkName("cluster_id", c.ID)
 	v.check(c.ShardCount >= 1 && c.ShardCount <= MaxShardCount, "shard_count", c.ShardCount, "expected 1 to %d", MaxShardCount)
 	_, err := durability.ParseRule(string(c.Rule))
-	v.check(err == nil, "rule", c.Rule, "expected majority, cross_zone, cross_region or all")
+	v.check(err == nil, "rule", c.Rule, "expected majority, cross_zone, cross_region, all or region_majority")
 	v.checkSettings(c.Settings)
 	v.checkAccounts("security.users", c.Security.Users, RoleReadOnly, RolePayments, RoleReadWrite)
 	if role := c.Security.AnonymousRole; role != "" {
@@ -111,6 +111,7 @@ func (v *validator) checkSettings(s Settings) {
 	v.check(s.CatchUpBandwidth >= 64*KiB, "settings.catch_up_bandwidth", s.CatchUpBandwidth, "expected at least 64KiB")
 	v.check(s.MaxStaleness > 0, "settings.max_staleness", s.MaxStaleness, "expected a positive duration")
 	v.check(s.FailureTimeout == 0 || s.FailureTimeout >= 10*time.Millisecond, "settings.failure_timeout", s.FailureTimeout, "expected at least 10ms")
+	v.check(s.MaxRegionLag == 0 || s.MaxRegionLag >= 10*time.Millisecond, "settings.max_region_lag", s.MaxRegionLag, "expected 0, or at least 10ms")
 	v.check(s.MinAckSetSize >= 2, "settings.min_ack_set_size", s.MinAckSetSize, "expected at least 2")
 	v.check(s.MaxConnections >= 1, "settings.max_connections", s.MaxConnections, "expected at least 1")
 	v.check(s.ClientBufferSize >= 16*MiB, "settings.client_buffer_size", s.ClientBufferSize, "expected at least 16MiB")
@@ -191,7 +192,10 @@ func (v *validator) checkShards(c *Cluster) {
 			"shard %d has only %d voters", shard, len(ackSet))
 		v.check(c.Settings.PrimaryRegion == "" || slices.Contains(c.listPromotableRegions(shard), c.Settings.PrimaryRegion),
 			"settings.primary_region", c.Settings.PrimaryRegion, "shard %d has no voter there that can become primary", shard)
+		v.check(c.Settings.MaxRegionLag == 0 || c.spansRegions(shard), "settings.max_region_lag", c.Settings.MaxRegionLag, "shard %d has nodes in only one region", shard)
 		configuration := durability.Configuration{Primary: candidates[shard], AckSet: ackSet, Rule: c.Rule}
 		v.check(configuration.IsSatisfiable(), "rule", c.Rule, "the voters of shard %d span too few zones or regions", shard)
+		err := configuration.CheckRegions(c.listPromotableRegions(shard))
+		v.check(err == nil, "rule", c.Rule, "in shard %d, %v", shard, err)
 	}
 }

@@ -39,6 +39,9 @@ var memberChanges = []fault{
 	{"set_rule", func(n *node, _ time.Duration) {
 		n.controller.submitRequest(adminapi.Request{Kind: adminapi.KindSetRule, Shard: new(0), Rule: drawElement(n.random, n.config.listRules()...)})
 	}},
+	{"move_region", func(n *node, _ time.Duration) {
+		n.controller.submitRequest(adminapi.Request{Kind: adminapi.KindMoveRegion, Region: drawElement(n.random, n.region, "distant")})
+	}},
 	{"drain", func(n *node, duration time.Duration) {
 		n.controller.submitRequest(adminapi.Request{Kind: adminapi.KindDrain, Target: n.id})
 		n.schedule(duration, func() { n.controller.submitRequest(adminapi.Request{Kind: adminapi.KindUndrain, Target: n.id}) })

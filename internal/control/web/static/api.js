@@ -24,6 +24,8 @@
  *
  * @typedef {{node_count: number, zone: boolean, critical_zones?: string[]}} Tolerance
  *
+ * @typedef {{survives: boolean, critical_regions?: string[], loses: string, loss_ms: number, max_region_lag_ms?: number}} RegionLoss
+ *
  * @typedef {object} ShardStatus
  * @property {number} id
  * @property {number} epoch
@@ -36,6 +38,8 @@
  * @property {boolean} [unknown]
  * @property {boolean} healthy
  * @property {Tolerance} tolerance
+ * @property {string} [primary_region]
+ * @property {RegionLoss} [region_loss]
  * @property {{age_ms: number}} [backup]
  * @property {boolean} [paused]
  * @property {string[]} [warnings]

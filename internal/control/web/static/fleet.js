@@ -3,7 +3,8 @@
 /** @import { NodeStatus, ShardStatus, Status } from "./api.js" */
 import { html, keepOrderWhileInUse } from "./dom.js";
 import {
-  classifyShard, compareNames, describeTolerance, formatMaxLag, groupByZone, isUnreachable, isVoter, renderAction, renderBadge, renderDrainAction,
+  classifyShard, compareNames, describeRegionLoss, describeTolerance, formatMaxLag, groupByZone, isUnreachable, isVoter, renderAction, renderBadge,
+  renderDrainAction,
 } from "./format.js";
 
 /** @type {(nodes: NodeStatus[]) => number} */
@@ -27,6 +28,17 @@ function renderWeakest(shards) {
   return renderBadge(label, severity);
 }
 
+/**
+ * Describes the shard that the loss of a region would harm most.
+ * @type {(shards: ShardStatus[]) => Element}
+ */
+function renderRegionLoss(shards) {
+  const rank = (/** @type {ShardStatus} */ { region_loss: loss }) =>
+    (loss ? ["nothing", "recent", "everything"].indexOf(loss.loses) + Number(!loss.survives) : Infinity);
+  const [worst] = shards.toSorted((left, right) => rank(right) - rank(left) || (right.region_loss?.loss_ms ?? 0) - (left.region_loss?.loss_ms ?? 0));
+  return renderBadge(describeRegionLoss(worst?.region_loss), worst?.region_loss?.survives ? "good" : undefined);
+}
+
 /** @type {(status: Status, shards: ShardStatus[]) => Element} */
 function renderTolerances({ store, controller, controllers }, shards) {
   let storeBadge = store.reachable ? renderBadge("available, external", "good") : renderBadge(`unavailable from ${controller}`, "bad");
@@ -37,6 +49,8 @@ function renderTolerances({ store, controller, controllers }, shards) {
   return html("dl", { class: "tolerances" },
     html("dt", {}, "Weakest shard"),
     html("dd", { id: "weakest" }, renderWeakest(shards)),
+    html("dt", {}, "Region loss"),
+    html("dd", { id: "region-loss" }, renderRegionLoss(shards)),
     html("dt", {}, "Store"),
     html("dd", { id: "store" }, storeBadge),
     html("dt", {}, "Controllers"),

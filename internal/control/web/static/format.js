@@ -1,6 +1,6 @@
 /** The wording and classification that all views share. */
 
-/** @import { NodeStatus, ShardStatus, Tolerance } from "./api.js" */
+/** @import { NodeStatus, RegionLoss, ShardStatus, Tolerance } from "./api.js" */
 import { html } from "./dom.js";
 
 /** @typedef {"good" | "warning" | "bad"} Severity */
@@ -31,6 +31,15 @@ export function describeTolerance({ node_count: count, zone, critical_zones: zon
   const label = `survives ${count} ${memberNoun}${count > 1 ? "s" : ""}`;
   if (zone) return { severity: "good", label: `${label} or a zone` };
   return { severity: "warning", label: `${label} but not ${zones ? `zone ${zones.join(" or ")}` : "a zone"}` };
+}
+
+/** @type {(loss: RegionLoss | undefined) => string} */
+export function describeRegionLoss(loss) {
+  if (!loss) return "unknown";
+  if (loss.survives) return "survived";
+  if (loss.loses === "nothing") return `stops writes (${loss.critical_regions?.join(", ")})`;
+  if (loss.loses !== "recent") return "loses everything";
+  return `loses ${formatDuration(loss.loss_ms)}${loss.max_region_lag_ms ? `, at most ${formatDuration(loss.max_region_lag_ms)}` : ""}`;
 }
 
 /** @type {(shard: ShardStatus) => {severity: Severity, label: string}} */

@@ -3,7 +3,7 @@
 /** @import { NodeStatus, ShardStatus } from "./api.js" */
 import { html } from "./dom.js";
 import {
-  classifyNode, classifyShard, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatTime, isUnreachable, renderAction,
+  classifyNode, classifyShard, describeRegionLoss, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatTime, isUnreachable, renderAction,
   renderBadge, renderDrainAction, renderWarnings,
 } from "./format.js";
 import { renderTree } from "./tree.js";
@@ -55,6 +55,8 @@ export function renderShard(shard, selectedID) {
         [`${qualifier}epoch`]: shard.epoch,
         [`${qualifier}primary`]: shard.primary || "none",
         rule: shard.rule,
+        "primary region": shard.primary_region,
+        "region loss": describeRegionLoss(shard.region_loss),
         [`${qualifier}ack set`]: `${shard.ack_set?.length ?? 0} voters`,
         backup: shard.backup ? `${formatDuration(shard.backup.age_ms)} old` : "none known",
         format: shard.format_version,

@@ -1,0 +1,25 @@
+package adminapi
+
+// RegionLoss says what the loss of a whole region would do to a shard now.
+type RegionLoss struct {
+	// Survives is true if any one region may be lost: writes then resume without an operator, and none is lost.
+	Survives bool `json:"survives"`
+	// CriticalRegions names those whose loss stops writes.
+	CriticalRegions []string `json:"critical_regions,omitempty"`
+	// Loses says which acknowledged writes only the primary's region holds.
+	Loses LossExtent `json:"loses"`
+	// LossMs is, for LossRecent, about how far back those writes reach.
+	LossMs int64 `json:"loss_ms"`
+	// MaxRegionLagMs is the bound that the primary enforces, or 0.
+	MaxRegionLagMs int64 `json:"max_region_lag_ms,omitempty"`
+}
+
+// LossExtent is a value of RegionLoss.Loses.
+type LossExtent string
+
+// The extents of a loss.
+const (
+	LossNothing    LossExtent = "nothing"    // each commit needs another region
+	LossRecent     LossExtent = "recent"     // another region follows with a lag
+	LossEverything LossExtent = "everything" // no other region is known to have a replica
+)
