@@ -17,9 +17,12 @@ type cluster struct {
 	// slots is replaced when a slot changes its owner.
 	slots             *hashslot.Map
 	requiresTimedKeys bool
+	maxBacklogSize    int
 
 	// minClockOffset and maxClockOffset are the extremes of any node so far.
 	minClockOffset, maxClockOffset time.Duration
+	// hasUnknownFrameTime is true once an epoch has started on a log that lacks its own last frame, as right after a snapshot.
+	hasUnknownFrameTime bool
 
 	links  shardLinks
 	payers payers
@@ -51,6 +54,9 @@ func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 		}
 		c.links.startFaults()
 		c.payers.start()
+		if c.drawChance(0.3) {
+			c.startScript(func() { c.reconcileDuringFaults(c.drawChance(0.5)) })
+		}
 		c.runUntil(time.Hour, func() bool { return len(c.scripts) == 0 })
 		c.links.heal()
 		c.checkPayments()
@@ -61,7 +67,7 @@ func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 func newCluster(e *environment) *cluster {
 	time.Sleep(time.Until(startTime))
 	e.advanceClock = time.Sleep
-	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3)}
+	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3), maxBacklogSize: drawElement(e.random, 0, 0, 0, 500)}
 	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c}
 	return c
 }

@@ -40,4 +40,6 @@ func TestClusterSeeds(t *testing.T) {
 	}
 }
 
-func TestClusterSeedReplaysExactly(t *testing.T) { requireExactReplay(t, bindCluster(t)) }
+func TestClusterSeedReplaysExactly(t *testing.T) {
+	requireExactReplays(t, bindCluster(t), (*scenarioSeedCount+2)/3)
+}

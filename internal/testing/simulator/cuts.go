@@ -1,23 +1,30 @@
 package simulator
 
 import (
+	"cmp"
+	"slices"
+	"strconv"
 	"time"
 
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/serving/command"
 )
 
 func (c *cluster) recordClockOffset(n *node) {
 	c.minClockOffset, c.maxClockOffset = min(c.minClockOffset, n.clockOffset), max(c.maxClockOffset, n.clockOffset)
 }
 
-// hasBoundedClocks reports whether no two clocks have differed by so much that cuts by time promise nothing.
-func (c *cluster) hasBoundedClocks() bool {
-	return c.maxClockOffset-c.minClockOffset < shardclock.MaxHybridLead
+// hasOrderedFrameTimes reports whether the conditions hold under which docs/backup.md promises that a cut by time is consistent.
+func (c *cluster) hasOrderedFrameTimes() bool {
+	return c.maxClockOffset-c.minClockOffset < shardclock.MaxHybridLead && !c.hasUnknownFrameTime
 }
 
 // checkFrameTimes checks that the frames up to any time are a prefix of their shard's history.
 func (l *ledger) checkFrameTimes() {
-	if !l.hasBoundedClocks() {
+	if !l.hasOrderedFrameTimes() {
 		return
 	}
 	for shardIndex, s := range l.shards {
@@ -27,10 +34,101 @@ func (l *ledger) checkFrameTimes() {
 			if f == nil {
 				continue
 			}
-			if f.Time().Before(previous) && s.checker.adoptedFrameCount == 0 {
+			if f.Time().Before(previous) {
 				l.failf("time-cut", "frame=%s of shard=%d is %s older than its predecessor", position, shardIndex, previous.Sub(f.Time()))
 			}
 			previous = f.Time()
 		}
+	}
+}
+
+// checkCuts checks the state of the cluster at each instant, and each that a restore to a time would give.
+func (l *ledger) checkCuts() {
+	if slices.Contains(l.hasLostWrites, true) {
+		return
+	}
+	l.checkCutsBy("conservation", func(s *simulation, f frame.Frame) time.Duration { return s.findCommitTime(f.Position()) })
+	if l.hasOrderedFrameTimes() {
+		l.checkCutsBy("time-cut", func(_ *simulation, f frame.Frame) time.Duration { return f.Time().Sub(startTime) })
+	}
+}
+
+// checkCutsBy checks, for each time, the cut in which every shard ends before its first later frame.
+func (l *ledger) checkCutsBy(check string, getTime func(*simulation, frame.Frame) time.Duration) {
+	type step struct {
+		shardIndex int
+		position   gtid.Position
+		time       time.Duration
+	}
+	var steps []step
+	for shardIndex, s := range l.shards {
+		reached := -time.Hour
+		for _, position := range s.checker.history {
+			if f := s.clusterShard.frames[position].Frame; f != nil {
+				reached = max(reached, getTime(s, f))
+				steps = append(steps, step{shardIndex, position, reached})
+			}
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.time, b.time) })
+	cut := make([]shardState, len(l.shards))
+	for index, next := range steps {
+		if cut[next.shardIndex] = l.readShardState(next.shardIndex, next.position); index+1 == len(steps) || steps[index+1].time > next.time {
+			l.checkCut(check, cut)
+			l.statistics["checked_cut"]++
+		}
+	}
+}
+
+// shardState is a shard's part of a cut.
+type shardState struct {
+	position gtid.Position
+	channels channel.State
+	// surplus is the sum of the balances, less that of the accounts' opening balances.
+	surplus uint64
+}
+
+func (l *ledger) readLastCut() (cut []shardState) {
+	for shardIndex, s := range l.shards {
+		cut = append(cut, l.readShardState(shardIndex, s.checker.getLastCommitted()))
+	}
+	return cut
+}
+
+func (l *ledger) readShardState(shardIndex int, position gtid.Position) shardState {
+	contents := l.shards[shardIndex].findDatabase(position)
+	channels, err := command.ReadChannels(contents)
+	if err != nil {
+		panic(err)
+	}
+	state := shardState{position: position, channels: channels}
+	for _, a := range l.payers.accounts {
+		if stored, exists := contents.keys.Get(a.key); exists {
+			value, _ := strconv.ParseInt(stored.value[1:], 10, 64) // readBalance has checked it.
+			if state.surplus += uint64(value); l.balances[a][0].value == a.openingBalance {
+				state.surplus -= uint64(a.openingBalance)
+			}
+		}
+	}
+	return state
+}
+
+// checkCut checks that the ends of each channel agree, and that they account for exactly the money that no balance has.
+func (l *ledger) checkCut(check string, cut []shardState) {
+	var excess uint64
+	for source, state := range cut {
+		excess += state.surplus + state.channels.HeldTotal
+		for destination := range cut {
+			id := channel.ID{Source: source, Destination: destination}
+			outbound, inbound := findOutbound(state.channels, id), findInbound(cut[destination].channels, id)
+			excess += outbound.Sent.Total - outbound.RefundedTotal - inbound.CreditedTotal
+			if applied := inbound.Applied.Number; applied > outbound.Sent.Number || applied < outbound.Settled.Number {
+				l.failf(check, "channel=%s has sent=%d and settled=%d at %s, but applied=%d at %s",
+					id, outbound.Sent.Number, outbound.Settled.Number, state.position, applied, cut[destination].position)
+			}
+		}
+	}
+	if excess != 0 {
+		l.failf(check, "the balances and channels have excess=%d at cut=%+v", int64(excess), cut)
 	}
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -21,6 +22,8 @@ type ledger struct {
 	// movements is indexed like the legs of the payers.
 	movements []legMovements
 	balances  map[*account][]balance
+	// records holds, by shard, the transactions that have written a record, each with its value.
+	records [][]record
 	// hasLostWrites says, by shard, whether a forced failover has removed a committed transaction.
 	hasLostWrites []bool
 }
@@ -42,9 +45,14 @@ type balance struct {
 	value int64
 }
 
+type record struct {
+	transaction
+	value []byte
+}
+
 // readLedger reads the present history of every shard.
 func (c *cluster) readLedger() *ledger {
-	l := &ledger{cluster: c, movements: make([]legMovements, len(c.payers.legs)), balances: map[*account][]balance{}}
+	l := &ledger{cluster: c, movements: make([]legMovements, len(c.payers.legs)), balances: map[*account][]balance{}, records: make([][]record, len(c.shards))}
 	accounts := map[string]*account{}
 	for _, a := range c.payers.accounts {
 		accounts[a.key] = a
@@ -58,9 +66,12 @@ func (c *cluster) readLedger() *ledger {
 			}
 			current := transaction{shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.findCommitTime(position)}
 			for writes := writeset.NewIterator(f.Payload()); writes.Next(); {
-				if written := accounts[string(writes.Key)]; written != nil {
+				switch written := accounts[string(writes.Key)]; {
+				case written != nil:
 					l.readBalance(current, written, writes.Write)
-				} else if writes.Kind == writeset.EndTransaction {
+				case writes.Kind == writeset.PutRecord || writes.Kind == writeset.PutTimedRecord:
+					l.records[shardIndex] = append(l.records[shardIndex], record{current, writes.Value})
+				case writes.Kind == writeset.EndTransaction:
 					current.id.Sequence++
 				}
 			}
@@ -69,10 +80,15 @@ func (c *cluster) readLedger() *ledger {
 	return l
 }
 
-// findCommitTime returns the first time, since the branch of a recovery may commit a frame again.
+// findCommitTime returns the first time, since both the old voters and the branch of a recovery may commit a frame.
 func (s *simulation) findCommitTime(position gtid.Position) time.Duration {
-	index := slices.IndexFunc(s.checker.branches, func(b *branch) bool { return b.contains(position) })
-	return s.checker.branches[index].commitTimes[position.Sequence]
+	first := s.now
+	for _, b := range s.checker.branches {
+		if b.contains(position) {
+			first = min(first, b.commitTimes[position.Sequence])
+		}
+	}
+	return first
 }
 
 func (s *simulation) hasLostWrites() bool {
@@ -91,13 +107,15 @@ func (l *ledger) readBalance(current transaction, written *account, write writes
 	}
 	earlier := l.balances[written]
 	l.balances[written] = append(earlier, balance{current, value})
-	if len(earlier) == 0 {
-		if value != written.openingBalance {
-			l.failf("conservation", "gtid=%s creates account=%s with balance=%d, expected %d", current.id, written.key, value, written.openingBalance)
-		}
+	change := value
+	switch {
+	case len(earlier) > 0:
+		change -= earlier[len(earlier)-1].value
+	case value == written.openingBalance:
 		return
+	case !l.hasLostWrites[current.shardIndex]: // Otherwise a repair may open an account again.
+		l.failf("conservation", "gtid=%s creates account=%s with balance=%d, expected %d", current.id, written.key, value, written.openingBalance)
 	}
-	change := value - earlier[len(earlier)-1].value
 	index := max(change, -change) - firstAmount
 	if index >= 0 && index < int64(len(l.movements)) {
 		switch moved, movements := l.payers.legs[index], &l.movements[index]; {
@@ -125,13 +143,33 @@ func (l *ledger) isAffectedByLoss(p *payment) bool {
 }
 
 // findLegInTransit returns a leg that has a debit without a credit or refund, or the reverse, or nil.
+// It skips one that the product may still hold, because an account has no room for it.
 func (l *ledger) findLegInTransit() *leg {
-	for index, m := range l.movements {
-		if len(m.debits) != len(m.credits)+len(m.refunds) {
-			return l.payers.legs[index]
+	for _, p := range l.payers.payments {
+		for _, moved := range p.legs {
+			m := l.getMovements(moved)
+			if len(m.debits) != len(m.credits)+len(m.refunds) && (len(m.debits) == 0 || !l.mayBeBlocked(p, moved, l.now, l.now)) {
+				return moved
+			}
 		}
 	}
 	return nil
+}
+
+// mayBeBlocked reports whether the refund of moved, or a credit that cannot be rejected, would have overflowed at some time from start to end.
+func (l *ledger) mayBeBlocked(p *payment, moved *leg, start, end time.Duration) bool {
+	return l.wouldOverflow(moved.from, moved.amount, start, end) ||
+		(len(p.legs) > 1 || l.isAffectedByLoss(p)) && l.wouldOverflow(moved.to, moved.amount, start, end)
+}
+
+func (l *ledger) wouldOverflow(a *account, amount int64, start, end time.Duration) bool {
+	balances := l.balances[a]
+	for index, b := range balances {
+		if isReplaced := index+1 < len(balances) && balances[index+1].committedAt < start; !isReplaced && b.committedAt <= end && b.value > math.MaxInt64-amount {
+			return true
+		}
+	}
+	return false
 }
 
 func (m legMovements) String() string {

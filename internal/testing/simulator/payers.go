@@ -31,9 +31,11 @@ type payers struct {
 	// legs is indexed by the amount minus firstAmount.
 	legs      []*leg
 	isStopped bool
+	// retention is 0 if no payment expires.
+	retention time.Duration
 }
 
-// account is a key with a balance. A payee need not be opened in time, or at all.
+// account is a key with a balance. A payee need not be opened in time.
 type account struct {
 	key, tag       string
 	openingBalance int64
@@ -67,7 +69,7 @@ type reply struct {
 
 // isFinal reports whether the reply tells the client to stop retrying.
 func (r reply) isFinal() bool {
-	return !strings.HasPrefix(r.text, failurePrefix) && !strings.HasPrefix(r.text, "-UNCERTAIN") && !strings.HasPrefix(r.text, "[pending")
+	return !slices.ContainsFunc([]string{failurePrefix, "-UNCERTAIN", "-CROSSSLOT", "[pending"}, func(prefix string) bool { return strings.HasPrefix(r.text, prefix) })
 }
 
 func (p *payers) start() {
@@ -87,12 +89,12 @@ func (p *payers) start() {
 		}
 	}
 	p.schedule(p.drawDuration(0, time.Second), pay)
-	if p.drawChance(0.5) {
-		p.expirePayments(drawMilliseconds(p.random, 50, 1000, 5000))
+	if p.retention = drawMilliseconds(p.random, 0, 0, 0, 0, 50, 1000, 5000); p.retention > 0 {
+		p.expirePayments()
 	}
 }
 
-// addAccounts adds two payers, a payee that soon overflows, and one that is opened late or never.
+// addAccounts adds a rich payer, a poor one, one whose balance often overflows, and a payee that is opened late.
 func (p *payers) addAccounts(tag string) {
 	addAccount := func(name string, balance int64, isPayer bool, delay time.Duration) {
 		added := &account{tag + name, tag, balance, isPayer}
@@ -103,7 +105,7 @@ func (p *payers) addAccounts(tag string) {
 	}
 	addAccount("rich", 1000*firstAmount, true, 0)
 	addAccount("poor", 3*firstAmount, true, 0)
-	addAccount("full", math.MaxInt64-2*firstAmount-p.random.Int64N(2*firstAmount), false, 0)
+	addAccount("full", math.MaxInt64-p.random.Int64N(2*firstAmount), true, 0)
 	addAccount("late", 0, false, p.drawDuration(0, 2*paymentDuration))
 }
 
@@ -119,7 +121,7 @@ func (p *payers) drawPayment() *payment {
 		drawn.text = fmt.Sprintf("ATOMIC %s %d request%d", tag, startTime.Add(p.now).UnixMilli(), len(p.payments))
 	}
 	for range legCount {
-		isLocal, needsPayer := true, p.drawChance(0.7)
+		isLocal, needsPayer := p.drawChance(0.15), p.drawChance(0.7)
 		added := &leg{key: tag + p.formatPaymentID(), amount: int64(firstAmount + len(p.legs))}
 		added.from = p.drawAccount(func(a *account) bool { return a.isPayer && a.tag == tag })
 		added.to = p.drawAccount(func(a *account) bool {
@@ -134,7 +136,7 @@ func (p *payers) drawPayment() *payment {
 
 func (p *payers) formatPaymentID() string {
 	if !p.requiresTimedKeys {
-		return fmt.Sprint("payment", len(p.legs))
+		return fmt.Sprintf("payment%04d", len(p.legs))
 	}
 	keyTime := startTime.Add(p.now).UnixMilli()
 	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", keyTime>>16, keyTime&0xffff, len(p.legs))
@@ -167,16 +169,16 @@ func (p *payers) sendWithRetries(key, text string, maxAttemptCount int, record f
 }
 
 // expirePayments asks the primaries to expire the payments that are older than retention, as a node does.
-func (p *payers) expirePayments(retention time.Duration) {
+func (p *payers) expirePayments() {
 	if p.isStopped {
 		return
 	}
-	horizon := p.now - retention
+	horizon := p.now - p.retention
 	p.links.transmitToShard(clientSide, p.random.IntN(len(p.shards)), func(s *server) {
 		commitTimes := s.checker.findBranch(s.progress.LeaderEpoch).commitTimes
 		count, _ := slices.BinarySearch(commitTimes, horizon)
 		sequence := min(gtid.Sequence(max(count-1, 0)), s.storage.getApplied())
 		s.executor.AdvanceHorizons(writeset.Horizons{Sequence: sequence, Time: writeset.KeyTime(startTime.Add(horizon).UnixMilli())}, math.MaxInt64)
 	})
-	p.schedule(p.drawDuration(0, time.Second), func() { p.expirePayments(retention) })
+	p.schedule(p.drawDuration(0, time.Second), p.expirePayments)
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"math"
 	"regexp"
 	"slices"
@@ -26,6 +27,10 @@ func (c *cluster) checkPayments() {
 		c.statistics["blocked_cluster"]++
 		return
 	}
+	if !c.reconcileAfterFaults() {
+		c.statistics["expired_journal"]++
+		return
+	}
 	c.waitForSettlement()
 	settledAt := c.now
 	for _, p := range c.payers.payments {
@@ -41,6 +46,7 @@ func (c *cluster) checkPayments() {
 	c.waitForSettlement()
 	l := c.readLedger()
 	l.checkHistory(settledAt)
+	l.checkCut("conservation", l.readLastCut())
 	l.countOutcomes()
 }
 
@@ -76,6 +82,7 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 		}
 		if !isAffected {
 			l.checkAllOrNothing(p)
+			l.checkRejection(p)
 		}
 		for _, r := range p.replies {
 			if !isAffected || r.sentAt >= repairedAt {
@@ -84,6 +91,7 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 		}
 	}
 	l.checkFrameTimes()
+	l.checkCuts()
 	for _, a := range l.payers.accounts {
 		if !l.hasLostWrites[l.slots.GetKeyOwner(a.key)] && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < 0 }) {
 			l.failf("overdraft", "account=%s has had a negative balance", a.key)
@@ -104,7 +112,7 @@ func (l *ledger) checkOrder(moved *leg) {
 		if len(m.debits) == 0 || !m.debits[0].precedes(effect) {
 			l.failf("conservation", "%s is paid at gtid=%s of shard=%d before any debit has committed", moved, effect.id, effect.shardIndex)
 		}
-		if debit := m.debits[0]; l.hasBoundedClocks() && debit.shardIndex != effect.shardIndex && !debit.frame.Time().Before(effect.frame.Time()) {
+		if debit := m.debits[0]; l.hasOrderedFrameTimes() && debit.shardIndex != effect.shardIndex && !debit.frame.Time().Before(effect.frame.Time()) {
 			l.failf("time-cut", "a restore to time=%s has the credit of %s without its debit", effect.frame.Time().Sub(startTime), moved)
 		}
 	}
@@ -134,6 +142,31 @@ func (l *ledger) checkAllOrNothing(p *payment) {
 	}
 }
 
+// checkRejection checks that a refund follows a committed transaction of a destination, which has
+// recorded a payment_key of the request while that payee was absent or had no room for the amount.
+func (l *ledger) checkRejection(p *payment) {
+	for _, moved := range p.legs {
+		m := l.getMovements(moved)
+		if len(m.refunds) > 0 && !slices.ContainsFunc(p.legs, func(rejected *leg) bool { return l.isRejected(p, rejected, m.debits[0], m.refunds[0]) }) {
+			l.failf("refund", "%s of request=%q is refunded without a committed rejection: %s", moved, p.text, m)
+		}
+	}
+}
+
+func (l *ledger) isRejected(p *payment, rejected *leg, debit, refund transaction) bool {
+	var amount int64
+	for _, moved := range p.legs {
+		if moved.to == rejected.to {
+			amount += moved.amount
+		}
+	}
+	balances := l.balances[rejected.to]
+	return slices.ContainsFunc(l.records[l.slots.GetKeyOwner(rejected.to.key)], func(r record) bool {
+		return r.shardIndex != debit.shardIndex && debit.precedes(r.transaction) && r.precedes(refund) && bytes.Contains(r.value, []byte(rejected.key)) &&
+			(len(balances) == 0 || balances[0].id.Sequence > r.id.Sequence || l.wouldOverflow(rejected.to, amount, r.committedAt, r.committedAt))
+	})
+}
+
 // checkReply checks that a reply was true when it was sent, and has stayed true.
 func (l *ledger) checkReply(p *payment, r reply) {
 	words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(r.text))
@@ -142,16 +175,20 @@ func (l *ledger) checkReply(p *payment, r reply) {
 	}
 	for _, moved := range p.legs {
 		m, isTrue := l.getMovements(moved), false
+		isBlocked := hasCommitted(m.debits) && l.mayBeBlocked(p, moved, m.debits[0].committedAt, r.answeredAt)
 		switch words[0] {
 		case "ok", "duplicate":
-			isTrue = hasCommitted(m.debits) && hasCommitted(m.credits) && isCovered(m.debits[0], words[1:2]) && isCovered(m.credits[0], words[1:]) ||
-				p.isAtomic && words[0] == "duplicate" && hasCommitted(m.debits) && hasCommitted(m.credits)
+			hasCreditToken := !p.isAtomic || words[0] == "ok" && moved.from.tag != moved.to.tag /*TEMP*/
+			isCredited := hasCommitted(m.credits) && (!hasCreditToken || isCovered(m.credits[0], words[1:]))
+			isTrue = hasCommitted(m.debits) && isCovered(m.debits[0], words[1:2]) && len(m.refunds) == 0 && (isCredited || isBlocked)
 		case "pending":
 			isTrue = hasCommitted(m.debits) && isCovered(m.debits[0], words[1:2])
 		case "-INSUFFICIENT", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED":
-			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds)) || strings.Contains(r.text, "EXPIRED")
+			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds) || isBlocked) || strings.Contains(r.text, "EXPIRED")
 		case "-EXPIRED", "-FAILURE", "-UNCERTAIN":
 			isTrue = true
+		case "-CROSSSLOT": // The shard awaits its upgrade.
+			isTrue = len(m.debits) == 0 || m.debits[0].committedAt > r.sentAt
 		case "-ERR":
 			isTrue = len(m.debits) == 0 && finalErrorPattern.MatchString(r.text)
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
@@ -45,10 +46,15 @@ func newClusterShard(c *cluster, shardIndex int) *clusterShard {
 	return &clusterShard{c, shardIndex, map[gtid.Position]builtFrame{}, map[gtid.Position]*database{{}: newDatabase()}}
 }
 
-// recordFrame omits a forged frame, which therefore has no writes.
-func (s *simulation) recordFrame(f frame.Frame) {
-	if _, exists := s.clusterShard.frames[f.Position()]; !exists && !s.checker.isForged[f.Position()] {
-		s.clusterShard.frames[f.Position()] = builtFrame{f, s.now}
+// recordFrame takes a frame that p is about to append. It omits a forged one, which therefore has no writes.
+func (p *process) recordFrame(f frame.Frame) {
+	if _, exists := p.clusterShard.frames[f.Position()]; exists || p.checker.isForged[f.Position()] {
+		return
+	}
+	p.clusterShard.frames[f.Position()] = builtFrame{f, p.now}
+	previous := f.Previous()
+	if isUnreadable := previous.Sequence == p.log.Base() || p.hasDamagedLog || p.checker.isForged[previous]; isUnreadable && previous.Epoch != 0 && previous.Epoch != f.Epoch() {
+		p.clusterShard.cluster.hasUnknownFrameTime = true
 	}
 }
 
@@ -59,6 +65,8 @@ type server struct {
 	executor *executor.Executor
 	stepper  executor.Stepper
 	budget   *memorybudget.Budget
+	// term is nil unless the node leads, or has just done so.
+	term *term
 
 	isStepDue, isApplyDue bool
 	// timerDeadline is when the timer that is set calls for a step, or 0.
@@ -73,11 +81,14 @@ func (p *process) startServer() {
 	s.engine = engine{p.findDatabase(p.storage.applied.Position()), p.storage.applied}
 	s.executor = executor.New(executor.Options{
 		Shard: p.clusterShard.shardIndex, Engine: &s.engine, Replicator: s, ShardClock: p.shardClock,
-		RequiresTimedKeys: p.clusterShard.cluster.requiresTimedKeys,
+		RequiresTimedKeys: p.clusterShard.cluster.requiresTimedKeys, MaxBacklogSize: p.clusterShard.cluster.maxBacklogSize,
+		GetSlots: s.getSlots, OnEntries: s.handleEntries,
 	})
 	p.server, s.stepper = s, s.executor.NewStepper()
 	s.schedule(s.drawDuration(0, clockSyncInterval), s.synchronizeClock)
 }
+
+func (s *server) getSlots() *hashslot.Map { return s.clusterShard.cluster.slots }
 
 // synchronizeClock compares a voter's clocks with those of the voters that it reaches.
 func (s *server) synchronizeClock() {
@@ -105,6 +116,7 @@ func (s *server) wakeGoroutines() {
 		s.engine = engine{s.findDatabase(s.storage.applied.Position()), s.storage.applied}
 		s.executor.ObserveApplied()
 	}
+	s.getTerm(s.progress.LeaderEpoch)
 	if takeSignal(s.stepper.Woken()) {
 		s.scheduleStep()
 	}
@@ -166,7 +178,7 @@ func (s *server) submitRequest(text string, handleReply func(string)) {
 		if len(group.Failures) > 0 {
 			handleReply(fmt.Sprintf("%soutcome=%d reason=%s", failurePrefix, group.Failures[0].Outcome, group.Failures[0].Reason))
 		} else {
-			handleReply(formatReply(group.Replies.Buffer))
+			s.awaitTickets(group, func() { handleReply(formatReply(group.Replies.Buffer)) })
 		}
 	}
 	if _, err := s.executor.Add(group, call); err != nil || !s.executor.TryPrefetch(group) {

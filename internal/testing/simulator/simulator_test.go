@@ -127,7 +127,11 @@ func TestSeedReplaysExactly(t *testing.T) { requireExactReplay(t, Run) }
 func TestOperationSeedReplaysExactly(t *testing.T) { requireExactReplay(t, RunOperations) }
 
 func requireExactReplay(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) {
-	for seed := range 2 * *scenarioSeedCount {
+	requireExactReplays(t, run, 2**scenarioSeedCount)
+}
+
+func requireExactReplays(t *testing.T, run func(uint64, io.Writer) (Statistics, error), count uint64) {
+	for seed := range count {
 		var firstTrace, secondTrace bytes.Buffer
 		first, _ := run(seed, &firstTrace)
 		_, _ = run(seed, &secondTrace)

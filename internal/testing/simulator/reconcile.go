@@ -1,0 +1,175 @@
+package simulator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/control/reconcile"
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/executor"
+)
+
+// errUnanswered means that a shard did not answer a request of `cascade reconcile`, which the operator then repeats.
+var errUnanswered = errors.New("the shard has not answered")
+
+// reconcileDuringFaults is the script of an operator who audits the channels under load.
+func (c *cluster) reconcileDuringFaults(shouldRepair bool) {
+	for end := c.now + paymentDuration; c.now < end; c.runFor(c.drawDuration(0, 4*time.Second)) {
+		_, _ = c.reconcileChannels(shouldRepair) // The next attempt, or reconcileAfterFaults, meets a lasting error again.
+	}
+}
+
+// reconcileAfterFaults repairs until an audit finds nothing. It returns false if expiry has removed what a repair needs.
+func (c *cluster) reconcileAfterFaults() bool {
+	for deadline := c.now + settlementTimeout; ; c.runFor(time.Second) {
+		switch lossCount, err := c.reconcileChannels(true); {
+		case err == nil && lossCount == 0:
+			return true
+		case errors.Is(err, command.ErrJournalExpired) && c.payers.retention > 0:
+			return false
+		case c.now >= deadline:
+			c.failf("reconcile", "loss_count=%d remain after timeout=%s, with error=%v", lossCount, settlementTimeout, err)
+		}
+	}
+}
+
+// reconcileChannels does the controller's I/O for `cascade reconcile`, and leaves the decisions to package reconcile.
+func (c *cluster) reconcileChannels(shouldRepair bool) (lossCount int, err error) {
+	for source := range c.shards {
+		for destination := range c.shards {
+			if source == destination {
+				continue
+			}
+			id := channel.ID{Source: source, Destination: destination}
+			loss, cut, auditErr := c.auditChannel(id)
+			c.tracef("operator", "audit channel=%s: loss=%+v error=%v", id, loss, auditErr)
+			if (loss != nil || errors.Is(auditErr, reconcile.ErrDiverged)) && !c.shards[source].hasForcedFailover() && !c.shards[destination].hasForcedFailover() {
+				c.failf("reconcile", "channel=%s has loss=%+v and error=%v without a forced failover", id, loss, auditErr)
+			}
+			if auditErr == nil && (loss != nil || cut.Later.Stop == channel.StopFenced) {
+				if lossCount++; shouldRepair {
+					auditErr = c.repairChannel(id, loss)
+				}
+			}
+			err = errors.Join(err, auditErr)
+		}
+	}
+	return lossCount, err
+}
+
+func (s *simulation) hasForcedFailover() bool { return len(s.checker.branches) > 1 }
+
+func (c *cluster) auditChannel(id channel.ID) (loss *reconcile.Loss, cut reconcile.Cut, err error) {
+	var states [3]channel.State
+	for index, shardIndex := range []int{id.Source, id.Destination, id.Source} {
+		if states[index], err = c.readChannels(shardIndex); err != nil {
+			return nil, cut, err
+		}
+	}
+	cut = reconcile.Cut{Earlier: findOutbound(states[0], id), Inbound: findInbound(states[1], id), Later: findOutbound(states[2], id)}
+	audit := reconcile.NewAudit(id, cut)
+	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
+		batches, err := c.readJournal(unread)
+		if err == nil {
+			err = audit.AddBatches(batches)
+		}
+		if err != nil {
+			return nil, cut, err
+		}
+	}
+	_, loss, err = audit.Finish()
+	return loss, cut, err
+}
+
+func findOutbound(state channel.State, id channel.ID) (head channel.Outbound) {
+	if index := slices.IndexFunc(state.Outbound, func(head channel.Outbound) bool { return head.ID == id }); index >= 0 {
+		return state.Outbound[index]
+	}
+	return head
+}
+
+func findInbound(state channel.State, id channel.ID) (head channel.Inbound) {
+	if index := slices.IndexFunc(state.Inbound, func(head channel.Inbound) bool { return head.ID == id }); index >= 0 {
+		return state.Inbound[index]
+	}
+	return head
+}
+
+// repairChannel only lifts the fence if loss is nil.
+func (c *cluster) repairChannel(id channel.ID, loss *reconcile.Loss) error {
+	if loss == nil {
+		c.statistics["lifted_fence"]++
+		return c.executeRepair(id.Destination, command.NewReplayCall, id, channel.Batch{})
+	}
+	c.statistics["repaired_lost_"+string(loss.Half)]++
+	shardIndex, newCall := id.Destination, command.NewReplayCall
+	if loss.Half == reconcile.HalfDebit {
+		shardIndex, newCall = id.Source, command.NewRestoreCall
+	}
+	for unread := loss.Range; !unread.IsEmpty(); {
+		batches, err := c.readJournal(unread)
+		if err == nil {
+			batches, err = unread.Take(batches)
+		}
+		for index := 0; index < len(batches) && err == nil; index++ {
+			err = c.executeRepair(shardIndex, newCall, id, batches[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) executeRepair(shardIndex int, newCall func(channel.ID, channel.Batch) (*command.Call, error), id channel.ID, batch channel.Batch) error {
+	return c.callShard(shardIndex, func(s *server, answer func(error)) {
+		call, err := newCall(id, batch)
+		if err != nil {
+			panic(err)
+		}
+		s.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
+			s.tracef(s.id, "%s of channel=%s after number=%d: error=%v result=%+v", call.Name(), id, batch.Previous.Number, err, call.GetChannelResult())
+			answer(errors.Join(err, call.GetChannelResult().Err))
+		})
+	})
+}
+
+func (c *cluster) readChannels(shardIndex int) (channel.State, error) {
+	var state channel.State
+	err := c.callShard(shardIndex, func(s *server, answer func(error)) {
+		s.submitRequest("CASCADE.CHANNELS", func(reply string) {
+			var read channel.State
+			err := json.Unmarshal([]byte(reply), &read)
+			if err == nil {
+				state = read
+			}
+			answer(err)
+		})
+	})
+	return state, err
+}
+
+// readJournal reads a few entries at a time, from the state that the shard has committed last.
+func (c *cluster) readJournal(unread reconcile.Range) ([]channel.Batch, error) {
+	s := c.shards[unread.GetShard()]
+	return command.ReadJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.IsInbound, unread.After, 512)
+}
+
+// callShard sends a request to the shard's primary, and waits for its first answer.
+func (c *cluster) callShard(shardIndex int, handle func(s *server, answer func(error))) error {
+	result := fmt.Errorf("call shard=%d: %w", shardIndex, errUnanswered)
+	isAnswered := false
+	c.links.transmitToShard(clientSide, shardIndex, func(s *server) {
+		handle(s, func(err error) {
+			if !isAnswered {
+				result, isAnswered = err, true
+			}
+		})
+	})
+	c.runUntil(attemptTimeout, func() bool { return isAnswered })
+	return result
+}
