@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 )
@@ -34,19 +35,39 @@ type cluster struct {
 // The product's serving code reads the time itself, so the caller must be in a bubble of testing/synctest.
 func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
-	allowsOperations := c.drawChance(0.4)
+	operationsShare := drawElement(c.random, 0, 0, 0.6)
+	return c.runShards(func(config config) func() {
+		if c.drawChance(operationsShare) {
+			return c.addShardWithController(config).runOperationsScript
+		}
+		return c.addShard(config).runFaultScript
+	})
+}
+
+// RunLosses is RunCluster with forced failovers that lose acknowledged writes, on one end of a channel or on both.
+func RunLosses(seed uint64, trace io.Writer) (Statistics, error) {
+	c := newCluster(newEnvironment(newRandom(seed), trace))
+	return c.runShards(func(config config) func() {
+		if len(c.shards) == 0 || c.drawChance(0.4) {
+			config.voterCount, config.rule, config.minAckSetSize = 5, durability.Majority, 2
+			return c.addShardWithController(config).runLossScript
+		}
+		config.formatVersion = shard.MaxFormatVersion
+		return c.addShard(config).stopFaults
+	})
+}
+
+// runShards calls addShard for each shard, runs the scripts that it returns beside the payers, and then checks the payments.
+func (c *cluster) runShards(addShard func(config) (script func())) (Statistics, error) {
 	var scripts []func()
 	for range drawElement(c.random, 2, 2, 2, 3, 4) {
 		config := drawConfig(c.random)
 		config.relayCount, config.readerCount = min(config.relayCount, 1), min(config.readerCount, 1)
-		config.formatVersion = drawElement(c.random, shard.MaxFormatVersion, shard.MaxFormatVersion, shard.MaxFormatVersion-1)
-		if allowsOperations && c.drawChance(0.6) {
-			s := c.addShard(config.addSpareVoters())
-			s.startControllerWithSpares()
-			scripts = append(scripts, s.runOperationsScript)
-		} else {
-			scripts = append(scripts, c.addShard(config).runFaultScript)
+		config.formatVersion = shard.MaxFormatVersion
+		if c.drawChance(0.15) {
+			config.formatVersion--
 		}
+		scripts = append(scripts, addShard(config))
 	}
 	err := c.run(func() {
 		for _, run := range scripts {
@@ -80,6 +101,12 @@ func (c *cluster) addShard(config config) *simulation {
 		n.clockOffset = c.drawDuration(-maxClockOffset, maxClockOffset)
 	}
 	c.shards = append(c.shards, s)
+	return s
+}
+
+func (c *cluster) addShardWithController(config config) *simulation {
+	s := c.addShard(config.addSpareVoters())
+	s.startControllerWithSpares()
 	return s
 }
 

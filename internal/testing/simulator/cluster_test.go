@@ -7,39 +7,46 @@ import (
 	"testing/synctest"
 )
 
-// bindCluster returns RunCluster in a bubble of its own.
-func bindCluster(t *testing.T) func(uint64, io.Writer) (Statistics, error) {
+// addBubble returns run, with each seed in a bubble of its own.
+func addBubble(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) func(uint64, io.Writer) (Statistics, error) {
 	return func(seed uint64, trace io.Writer) (statistics Statistics, err error) {
-		synctest.Test(t, func(*testing.T) { statistics, err = RunCluster(seed, trace) })
+		synctest.Test(t, func(*testing.T) { statistics, err = run(seed, trace) })
 		return statistics, err
 	}
 }
 
-func TestClusterSeeds(t *testing.T) {
-	// A cluster costs as much as ten shards, since each waits for the slowest.
+// runClusterSeeds runs a tenth of the default number of seeds, since a cluster costs ten times as much as a shard.
+// With enough seeds, some must reach each of expectedNames, and most must reach the last check.
+func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, error), expectedNames ...string) {
 	count := *seedCount / 10
 	flag.Visit(func(set *flag.Flag) {
 		if set.Name == "seed-count" {
 			count = *seedCount
 		}
 	})
-	totals := runSeedRange(t, bindCluster(t), count)
+	totals := runSeedRange(t, addBubble(t, run), count)
 	if totals["seeds"] < defaultSeedCount || *isSafetyOnly {
 		return
 	}
-	for _, name := range []string{
-		"credited_leg_within_shard", "reply_ok", "reply_duplicate", "reply_insufficient", "reply_noaccount", "reply_overflow", "reply_execabort", "reply_expired",
-		"reply_failure", "lossy_recovery",
-	} {
+	for _, name := range expectedNames {
 		if totals[name] == 0 {
 			t.Errorf("no seed reached %s", name)
 		}
 	}
-	if count := totals["blocked_cluster"] + totals["unmarked_rollback"]; count > totals["seeds"]/5 {
+	if count := totals["blocked_cluster"] + totals["unmarked_rollback"] + totals["expired_journal"]; count > totals["seeds"]/5 {
 		t.Errorf("count=%d of seed_count=%d were blocked or ended early, expected at most a fifth", count, totals["seeds"])
 	}
 }
 
+func TestClusterSeeds(t *testing.T) {
+	runClusterSeeds(t, RunCluster, "credited_leg_within_shard", "credited_leg_between_shards", "refunded_leg", "checked_cut", "lossy_recovery",
+		"reply_ok", "reply_duplicate", "reply_pending", "reply_insufficient", "reply_noaccount", "reply_overflow", "reply_execabort", "reply_expired")
+}
+
+func TestLossSeeds(t *testing.T) {
+	runClusterSeeds(t, RunLosses, "repaired_lost_debit", "repaired_lost_credit", "reply_of_old_voters")
+}
+
 func TestClusterSeedReplaysExactly(t *testing.T) {
-	requireExactReplays(t, bindCluster(t), (*scenarioSeedCount+2)/3)
+	requireExactReplays(t, addBubble(t, RunCluster), (*scenarioSeedCount+2)/3)
 }
