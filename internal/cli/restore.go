@@ -14,7 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -25,8 +27,8 @@ const (
 	// restoreMemoryBudget is the memory of each storage engine that replays a log.
 	restoreMemoryBudget = 512 << 20
 
-	partialPaymentsWarning = "the shards have no common instant, so a payment between shards may be partial: " +
-		"either of its transfers may be restored without the other. Reconcile the clearing accounts before taking payments."
+	partialPaymentsWarning = "these targets are no common instant of the shards, so a payment between shards may be partial; " +
+		"--time, or a single --gtid or --before, gives one. Otherwise run `cascade reconcile --repair` once the cluster has started."
 )
 
 type restoreFlags struct {
@@ -46,6 +48,8 @@ type restoreReport struct {
 	Shards  []restoredShard `json:"shards"`
 	Nodes   []*restoredNode `json:"nodes"`
 	Warning string          `json:"warning,omitempty"`
+	// Channels covers only the pairs of shards that this command has restored.
+	Channels []reconcile.ChannelCheck `json:"channels,omitempty"`
 }
 
 // restoredShard is the position that a shard's target stands for.
@@ -114,6 +118,9 @@ func (f *restoreFlags) run(command *cobra.Command) error {
 		if err := restoreNodes(command.Context(), report.Nodes); err != nil {
 			return fmt.Errorf("%w; the same command resumes the restore", err)
 		}
+		if report.Channels, err = checkRestoredChannels(report.Nodes); err != nil {
+			return err
+		}
 	}
 	if f.isJSON {
 		return writeJSON(output, report)
@@ -123,6 +130,13 @@ func (f *restoreFlags) run(command *cobra.Command) error {
 			fmt.Fprintf(output, "%s: would start from the snapshot at %s; shard %d is archived up to %s\n", node.ID, node.SnapshotGTID, node.Shard, node.ArchivedGTID)
 		} else {
 			fmt.Fprintf(output, "%s: restored shard %d to %s, %d keys, checksum %s\n", node.ID, node.Shard, node.Result.GTID, node.Result.KeyCount, node.Result.Hash)
+		}
+	}
+	for _, check := range report.Channels {
+		if check.Lost != "" {
+			fmt.Fprintf(output, "warning: channel %s lacks the %ss of %d entries; run `cascade reconcile --repair` once the cluster has started\n", check.ID, check.Lost, check.LostCount)
+		} else {
+			fmt.Fprintf(output, "channel %s: %d entries are in transit, which the cluster will finish\n", check.ID, check.UnsettledCount)
 		}
 	}
 	if !f.isDryRun {
@@ -154,6 +168,22 @@ func restoreNodes(ctx context.Context, nodes []*restoredNode) error {
 	return group.Wait()
 }
 
+func checkRestoredChannels(nodes []*restoredNode) (checks []reconcile.ChannelCheck, err error) {
+	states := map[int]channel.State{}
+	for _, node := range nodes {
+		if states[node.Shard], err = node.plan.ReadChannels(node.options); err != nil {
+			return nil, err
+		}
+	}
+	return reconcile.CheckChannels(states), nil
+}
+
+// isOneInstant reports whether the flags name one time, or one transaction whose time the other shards take.
+func (f *restoreFlags) isOneInstant() bool {
+	tokenCount := len(f.lastTokens) + len(f.beforeTokens)
+	return tokenCount == 0 && f.timeText != "" || tokenCount == 1 && f.timeText == ""
+}
+
 // plan checks everything that can be checked before a snapshot is downloaded.
 func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report restoreReport, err error) {
 	if f.directory == "" {
@@ -175,7 +205,7 @@ func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report re
 	if err := backup.AlignTargets(ctx, source, targets); err != nil {
 		return report, err
 	}
-	if cluster.ShardCount > 1 {
+	if cluster.ShardCount > 1 && !f.isOneInstant() {
 		report.Warning = partialPaymentsWarning
 	}
 	plans := map[int]backup.Plan{}

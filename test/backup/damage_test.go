@@ -211,7 +211,10 @@ func TestRestoreStopsOtherShardsAtTheTargetsTime(t *testing.T) {
 			t.Errorf("shard=%d was restored to %+v, expected token=%s", index, result, kept[index])
 		}
 	}
-	if !bytes.Contains(output, []byte("may be partial")) {
+	if bytes.Contains(output, []byte("may be partial")) {
+		t.Errorf("the restore to one instant has a warning: %s", output)
+	}
+	if output = requireCommand(t, "restore", "--from", s.location, "--dir", s.prepareDestination(), "--dry-run"); !bytes.Contains(output, []byte("may be partial")) {
 		t.Errorf("no warning about payments between shards in %s", output)
 	}
 }

@@ -120,7 +120,7 @@ func (l *ledger) checkCut(check string, cut []shardState) {
 		excess += state.surplus + state.channels.HeldTotal
 		for destination := range cut {
 			id := channel.ID{Source: source, Destination: destination}
-			outbound, inbound := findOutbound(state.channels, id), findInbound(cut[destination].channels, id)
+			outbound, inbound := state.channels.FindOutbound(id), cut[destination].channels.FindInbound(id)
 			excess += outbound.Sent.Total - outbound.RefundedTotal - inbound.CreditedTotal
 			if applied := inbound.Applied.Number; applied > outbound.Sent.Number || applied < outbound.Settled.Number {
 				l.failf(check, "channel=%s has sent=%d and settled=%d at %s, but applied=%d at %s",

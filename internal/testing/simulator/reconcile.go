@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/control/reconcile"
@@ -70,7 +69,7 @@ func (c *cluster) auditChannel(id channel.ID) (loss *reconcile.Loss, cut reconci
 			return nil, cut, err
 		}
 	}
-	cut = reconcile.Cut{Earlier: findOutbound(states[0], id), Inbound: findInbound(states[1], id), Later: findOutbound(states[2], id)}
+	cut = reconcile.Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: states[2].FindOutbound(id)}
 	audit := reconcile.NewAudit(id, cut)
 	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
 		batches, err := c.readJournal(unread)
@@ -83,20 +82,6 @@ func (c *cluster) auditChannel(id channel.ID) (loss *reconcile.Loss, cut reconci
 	}
 	_, loss, err = audit.Finish()
 	return loss, cut, err
-}
-
-func findOutbound(state channel.State, id channel.ID) (head channel.Outbound) {
-	if index := slices.IndexFunc(state.Outbound, func(head channel.Outbound) bool { return head.ID == id }); index >= 0 {
-		return state.Outbound[index]
-	}
-	return head
-}
-
-func findInbound(state channel.State, id channel.ID) (head channel.Inbound) {
-	if index := slices.IndexFunc(state.Inbound, func(head channel.Inbound) bool { return head.ID == id }); index >= 0 {
-		return state.Inbound[index]
-	}
-	return head
 }
 
 // repairChannel only lifts the fence if loss is nil.

@@ -13,8 +13,10 @@ import (
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
 )
 
 // Result describes restored data.
@@ -35,6 +37,14 @@ type restoreProgress struct {
 	IsDownloaded bool   `json:"is_downloaded"`
 	// Result is set once the staging directory is complete.
 	Result *Result `json:"result,omitempty"`
+	// Channels is set with Result.
+	Channels channel.State `json:"channels"`
+}
+
+// ReadChannels returns the ends of the channels in the data that Restore has created with options.
+func (p Plan) ReadChannels(options datadir.Options) (channel.State, error) {
+	progress, _, err := p.readProgress(options)
+	return progress.Channels, err
 }
 
 // CheckDestination returns an error if the data directory of options has any
@@ -182,6 +192,9 @@ func (r *restorer) stageLog(ctx context.Context) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
 	if err := r.replayLog(ctx, engine); err != nil {
+		return Result{}, err
+	}
+	if r.progress.Channels, err = command.ReadChannels(engine); err != nil {
 		return Result{}, err
 	}
 	state, err := engine.NewSnapshot()
