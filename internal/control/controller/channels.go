@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -64,12 +63,8 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 			return result, err
 		}
 	}
-	findOutbound := func(state channel.State) channel.Outbound {
-		return findEnd(state.Outbound, func(end channel.Outbound) bool { return end.ID == id })
-	}
-	inbound := findEnd(states[1].Inbound, func(end channel.Inbound) bool { return end.ID == id })
-	result.outbound, result.held = findOutbound(states[2]), states[2].Held
-	audit := reconcile.NewAudit(id, reconcile.Cut{Earlier: findOutbound(states[0]), Inbound: inbound, Later: result.outbound})
+	result.outbound, result.held = states[2].FindOutbound(id), states[2].Held
+	audit := reconcile.NewAudit(id, reconcile.Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: result.outbound})
 	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
 		batches, err := c.readJournal(ctx, unread)
 		if err == nil {
@@ -81,14 +76,6 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 	}
 	result.totals, result.loss, err = audit.Finish()
 	return result, err
-}
-
-// findEnd returns the zero value for an end that has never been written.
-func findEnd[End any](ends []End, isMatch func(End) bool) (end End) {
-	if index := slices.IndexFunc(ends, isMatch); index >= 0 {
-		return ends[index]
-	}
-	return end
 }
 
 // takeBatches reads the start of unread, and removes it from that range.

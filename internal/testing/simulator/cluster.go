@@ -65,7 +65,7 @@ func (c *cluster) runShards(addShard func(config) (script func())) (Statistics, 
 		config.relayCount, config.readerCount = min(config.relayCount, 1), min(config.readerCount, 1)
 		config.formatVersion = shard.MaxFormatVersion
 		if c.drawChance(0.15) {
-			config.formatVersion--
+			config.formatVersion = shard.MinFormatVersion
 		}
 		scripts = append(scripts, addShard(config))
 	}

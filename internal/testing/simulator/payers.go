@@ -69,7 +69,7 @@ type reply struct {
 
 // isFinal reports whether the reply tells the client to stop retrying.
 func (r reply) isFinal() bool {
-	return !slices.ContainsFunc([]string{failurePrefix, "-UNCERTAIN", "-CROSSSLOT", "[pending"}, func(prefix string) bool { return strings.HasPrefix(r.text, prefix) })
+	return !slices.ContainsFunc([]string{failurePrefix, "-UNCERTAIN", "[pending"}, func(prefix string) bool { return strings.HasPrefix(r.text, prefix) })
 }
 
 func (p *payers) start() {

@@ -80,8 +80,10 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 				l.checkOrder(moved)
 			}
 		}
-		if !isAffected {
+		if !isAffected || repairedAt <= l.now {
 			l.checkAllOrNothing(p)
+		}
+		if !isAffected {
 			l.checkRejection(p)
 		}
 		for _, r := range p.replies {
@@ -178,7 +180,7 @@ func (l *ledger) checkReply(p *payment, r reply) {
 		isBlocked := hasCommitted(m.debits) && l.mayBeBlocked(p, moved, m.debits[0].committedAt, r.answeredAt)
 		switch words[0] {
 		case "ok", "duplicate":
-			hasCreditToken := !p.isAtomic || words[0] == "ok" && moved.from.tag != moved.to.tag /*TEMP*/
+			hasCreditToken := !p.isAtomic || words[0] == "ok"
 			isCredited := hasCommitted(m.credits) && (!hasCreditToken || isCovered(m.credits[0], words[1:]))
 			isTrue = hasCommitted(m.debits) && isCovered(m.debits[0], words[1:2]) && len(m.refunds) == 0 && (isCredited || isBlocked)
 		case "pending":
@@ -187,8 +189,6 @@ func (l *ledger) checkReply(p *payment, r reply) {
 			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds) || isBlocked) || strings.Contains(r.text, "EXPIRED")
 		case "-EXPIRED", "-FAILURE", "-UNCERTAIN":
 			isTrue = true
-		case "-CROSSSLOT": // The shard awaits its upgrade.
-			isTrue = len(m.debits) == 0 || m.debits[0].committedAt > r.sentAt
 		case "-ERR":
 			isTrue = len(m.debits) == 0 && finalErrorPattern.MatchString(r.text)
 		}

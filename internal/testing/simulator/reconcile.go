@@ -129,10 +129,12 @@ func (c *cluster) readChannels(shardIndex int) (channel.State, error) {
 		s.submitRequest("CASCADE.CHANNELS", func(reply string) {
 			var read channel.State
 			err := json.Unmarshal([]byte(reply), &read)
-			if err == nil {
-				state = read
+			if err != nil {
+				answer(fmt.Errorf("read the channels of shard=%d: reply=%q", shardIndex, reply))
+				return
 			}
-			answer(err)
+			state = read
+			answer(nil)
 		})
 	})
 	return state, err
@@ -144,8 +146,17 @@ func (c *cluster) readJournal(unread reconcile.Range) ([]channel.Batch, error) {
 	return command.ReadJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.IsInbound, unread.After, 512)
 }
 
-// callShard sends a request to the shard's primary, and waits for its first answer.
-func (c *cluster) callShard(shardIndex int, handle func(s *server, answer func(error))) error {
+// callShard repeats an idempotent request a few times, since it may reach a node that is not the primary.
+func (c *cluster) callShard(shardIndex int, handle func(s *server, answer func(error))) (err error) {
+	for range 4 {
+		if err = c.attemptCall(shardIndex, handle); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *cluster) attemptCall(shardIndex int, handle func(s *server, answer func(error))) error {
 	result := fmt.Errorf("call shard=%d: %w", shardIndex, errUnanswered)
 	isAnswered := false
 	c.links.transmitToShard(clientSide, shardIndex, func(s *server) {
