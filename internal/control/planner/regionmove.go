@@ -114,16 +114,24 @@ func buildRegionMove(in stageInput) []Stage {
 		}
 		return shard.describePendingNode(node)
 	})
-	// A failover may have brought the primary back. It then loses its role like the others, and hands over.
-	demotion := switchover
-	demotion.edit = editNodes(isOutside, demoteVoter)
-	demotion.describePending = waitForNodes(isOutside, func(shard Shard, node topology.NodeSpec) string {
-		if shard.isInAckSet(node.ID) || shard.isInQuorum(node.ID) {
-			return node.ID + " has not left the ack set"
-		}
-		return shard.DescribeOutage()
-	})
-	return []Stage{promotion, switchover, demotion, buildRebalance()}
+	// With only the primary left outside, the region elects and commits without the long link.
+	isOldFollower := func(node topology.NodeSpec) bool { return isOutside(node) && node.ID != in.step.Primary }
+	lastDemotion := buildDemotion(isOutside)
+	lastDemotion.chooseSuccessor = switchover.chooseSuccessor
+	return []Stage{promotion, buildDemotion(isOldFollower), switchover, lastDemotion, buildRebalance()}
+}
+
+// buildDemotion also demotes a primary that a failover has chosen meanwhile. That one hands over by itself, unless the shard is paused.
+func buildDemotion(isSelected selector) Stage {
+	return Stage{
+		edit: editNodes(isSelected, demoteVoter),
+		describePending: waitForNodes(isSelected, func(shard Shard, node topology.NodeSpec) string {
+			if node.ID != shard.Record.Primary && (shard.isInAckSet(node.ID) || shard.isInQuorum(node.ID)) {
+				return node.ID + " has not left the ack set"
+			}
+			return shard.DescribeOutage()
+		}),
+	}
 }
 
 // demoteVoter makes a voter a relay if its region has too few and its zone has none, and otherwise a reader.

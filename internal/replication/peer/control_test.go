@@ -21,7 +21,8 @@ type fakePeer struct {
 	dialCount, messageCount atomic.Int32
 	ignoresPings            atomic.Bool
 	// dialDelay is the duration of each dial that starts now.
-	dialDelay atomic.Int64
+	dialDelay    atomic.Int64
+	lastAccepted atomic.Pointer[connection]
 }
 
 // startTransport returns the Transport of node "near", whose only peer is "far".
@@ -35,7 +36,8 @@ func startTransport(t *testing.T) (*Transport, *fakePeer) {
 			}
 			dialed, accepted := net.Pipe()
 			far.dialCount.Add(1)
-			go far.serve(newConnection(t.Context(), network.NewSocket(accepted), new(atomic.Uint64)))
+			far.lastAccepted.Store(newConnection(t.Context(), network.NewSocket(accepted), new(atomic.Uint64)))
+			go far.serve(far.lastAccepted.Load())
 			return network.NewSocket(dialed), nil
 		},
 	})
@@ -143,5 +145,17 @@ func TestLostDialDelaysNoControlConnection(t *testing.T) {
 		transport.Send("far", testMessage)
 		time.Sleep(pingTimeout)
 		far.expectCounts(t, 1, 2)
+	})
+}
+
+func TestClosedSpareIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, far := startTransport(t)
+		transport.SetPeers(map[string]Peer{"near": {MayVote: true}, "far": {MayVote: true, IsWarm: true}})
+		time.Sleep(2 * idleRedialInterval)
+		far.expectCounts(t, 2, 0)
+		_ = far.lastAccepted.Load().socket.Close() // The spare is dialed after the control connection.
+		time.Sleep(2 * idleRedialInterval)
+		far.expectCounts(t, 3, 0)
 	})
 }

@@ -12,6 +12,8 @@ import (
 type spare struct {
 	*connection
 	close context.CancelFunc
+	// readable is closed once the first byte has arrived or the connection has ended. Nothing else may read before.
+	readable chan struct{}
 }
 
 // offerSpares keeps one spare to node id ready. ctx is that of the control
@@ -28,9 +30,16 @@ func (t *Transport) offerSpares(ctx context.Context, id string, spares chan<- sp
 func (t *Transport) offerSpare(ctx context.Context, id string, spares chan<- spare) bool {
 	spareCtx, cancel := context.WithCancel(t.ctx)
 	if c, err := t.connect(spareCtx, id, &tree.Subscription{}); err == nil {
+		// A spare can end alone: one that has fallen back to TCP is closed once datagrams pass again.
+		readable := make(chan struct{})
+		t.goroutines.Go(func() {
+			defer close(readable)
+			_, _ = c.reader.Peek(1) // The next read fails too.
+		})
 		select {
-		case spares <- spare{c, cancel}:
+		case spares <- spare{c, cancel, readable}:
 			return true
+		case <-readable:
 		case <-ctx.Done():
 		}
 	}
@@ -49,7 +58,11 @@ func (t *Transport) subscribe(ctx context.Context, parent string, subscription t
 	select {
 	case s := <-spares:
 		context.AfterFunc(ctx, s.close)
-		return s.connection, s.sendPacket(subscription)
+		if err := s.sendPacket(subscription); err != nil {
+			return nil, err
+		}
+		<-s.readable
+		return s.connection, nil
 	default:
 		return t.connect(ctx, parent, &subscription)
 	}
