@@ -107,6 +107,7 @@ func TestOnlyCurrentReplicaDeniesTokenOfLaterGeneration(t *testing.T) {
 		c.send(fmt.Sprintf("READAFTER {a} %s GET {a}", token))
 		time.Sleep(tokenTimeout / 2)
 		f.Update(func(progress *shard.Progress) { progress.CurrentAt = time.Now() })
+		time.Sleep(currencyPollInterval)
 		c.expectReplies("-ERR token=" + token.String() + " is not in this shard's history")
 	})
 }

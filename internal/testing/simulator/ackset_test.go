@@ -29,6 +29,7 @@ func (n *node) isMember() bool {
 }
 
 func TestSlowPrimaryRemovesNoVoter(t *testing.T) {
+	t.Parallel()
 	for name, slowDown := range map[string]func(*node, time.Duration){
 		"link":      (*node).throttleLink,
 		"processor": (*node).throttleProcessor,
@@ -52,6 +53,7 @@ func TestSlowPrimaryRemovesNoVoter(t *testing.T) {
 }
 
 func TestDrainLeavesThreeMembers(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.store.updatePlan(func(plan *shard.Plan) {
 			plan.Peers[s.others[0].index].Drained, plan.Peers[s.others[1].index].Drained = true, true
@@ -62,6 +64,7 @@ func TestDrainLeavesThreeMembers(t *testing.T) {
 }
 
 func TestZoneLossIsSurvivedWhileThirdZoneCatchesUp(t *testing.T) {
+	t.Parallel()
 	for _, zone := range [][]string{{"voter1", "voter4"}, {"voter2", "voter5"}} {
 		runScenario(t, func(s *scenario) {
 			voter := s.findNode("voter3")
@@ -80,6 +83,7 @@ func TestZoneLossIsSurvivedWhileThirdZoneCatchesUp(t *testing.T) {
 
 // The dead voter of the third zone stays a member, so the two survivors cannot rule out a primary elected by the other three.
 func TestTwoOfFiveVotersWaitForThird(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		tieBreaker := s.findNode("voter3")
 		tieBreaker.powerOffIndefinitely()
@@ -94,6 +98,7 @@ func TestTwoOfFiveVotersWaitForThird(t *testing.T) {
 
 // A forced failover's first votes are those of its source and of a survivor that is fetching a snapshot.
 func TestElectionAwaitsNoSnapshotAfterLateVotes(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{3 * time.Second, 10 * time.Second} {
 		for _, isLinkCut := range []bool{false, true} {
 			t.Run(fmt.Sprintf("delay=%s,is_link_cut=%t", delay, isLinkCut), func(t *testing.T) {
@@ -138,6 +143,7 @@ func (s *scenario) forceFailoverWithLateVotes(delay time.Duration, isLinkCut boo
 
 // The two current survivors of a forced failover would satisfy the rule, but are too few.
 func TestNewEpochCommitsNothingBelowMinimumSize(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		survivors := removeNodes(s.nodes, s.listVoters()...)

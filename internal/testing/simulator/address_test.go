@@ -8,6 +8,7 @@ import (
 
 // Both processes have had the address, and reach the primary.
 func TestProcessThatLosesItsAddressStopsCounting(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		original := s.others[0]
 		s.captureImage(original)

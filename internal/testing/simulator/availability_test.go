@@ -11,6 +11,7 @@ import (
 
 // Under cross_zone the primary keeps committing with one follower, which is no quorum.
 func TestMajorityBoundToFailedCandidateRejoins(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		follower := s.findVoterInOtherZone(s.primary)
 		s.network.interceptMessage = func(_, to *node, _ protocol.Message) bool { return to == s.primary || to == follower }
@@ -23,6 +24,7 @@ func TestMajorityBoundToFailedCandidateRejoins(t *testing.T) {
 }
 
 func TestFailedCandidacyOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate, voter := s.others[0], s.others[1]
 		s.network.interceptMessage = func(from, to *node, message protocol.Message) bool {
@@ -42,6 +44,7 @@ func TestFailedCandidacyOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
 }
 
 func TestMovingLastLocalVoterCausesNoElection(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		local, remote := s.others[0], s.others[1]
 		s.expectNoEvent(shard.EventPrimaryLost, func() {
@@ -56,6 +59,7 @@ func TestMovingLastLocalVoterCausesNoElection(t *testing.T) {
 }
 
 func TestFarBehindNonMemberCausesNoElection(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		lagging := s.others[0]
 		var preVote protocol.Message

@@ -83,6 +83,7 @@ func (n *node) writeDiskOfVersion1(frames []frame.Frame) {
 }
 
 func TestStoppedShardOfVersion1Opens(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*scenario){
 		"whole":           func(*scenario) {},
 		"without_primary": func(s *scenario) { s.primary.powerOffIndefinitely() },
@@ -103,6 +104,7 @@ func TestStoppedShardOfVersion1Opens(t *testing.T) {
 }
 
 func TestStoppedShardOfVersion1WaitsForHolderOfLastCommit(t *testing.T) {
+	t.Parallel()
 	for name, loseCommit := range map[string]func(*node){
 		"empty_disk":       func(n *node) { n.emptyDisk(0) },
 		"behind_watermark": func(n *node) { n.replaceDisk(n.image.root, 0) },
@@ -134,6 +136,7 @@ func TestStoppedShardOfVersion1WaitsForHolderOfLastCommit(t *testing.T) {
 }
 
 func TestRestoredStoreIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, restore := range map[string]func(*scenario){
 		"new_identity":  func(s *scenario) { s.store.record.StoreID += "+" },
 		"same_identity": func(s *scenario) { s.store.record = newStore(s.simulation, s.store.plan).record },

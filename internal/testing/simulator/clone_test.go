@@ -17,6 +17,7 @@ func (n *node) showsUnconfirmedAddress() bool {
 
 // The primary reaches only the clone, and the other voter only the original.
 func TestCloneOfSilentVoterAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		original, other := s.others[0], s.others[1]
 		s.separate(original, s.nodes...)
@@ -34,6 +35,7 @@ func TestCloneOfSilentVoterAcknowledgesNothing(t *testing.T) {
 
 // A node without an origin keeps its incarnation through a start, so the two processes even have one name.
 func TestCloneWithIncarnationOfOriginalAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range *scenarioSeedCount {
 		config := newScenarioConfig()
 		config.voterCount = 3
@@ -59,6 +61,7 @@ func TestCloneWithIncarnationOfOriginalAcknowledgesNothing(t *testing.T) {
 }
 
 func TestCloneCostsOriginalNoVote(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		original := s.others[0]
 		original.kill()
@@ -72,6 +75,7 @@ func TestCloneCostsOriginalNoVote(t *testing.T) {
 }
 
 func TestSecondProcessOfVoterChangesNoAckSet(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.captureImage(voter)
@@ -85,6 +89,7 @@ func TestSecondProcessOfVoterChangesNoAckSet(t *testing.T) {
 }
 
 func TestSecondProcessDoesNotReplacePausedVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.captureImage(voter)
@@ -100,6 +105,7 @@ func TestSecondProcessDoesNotReplacePausedVoter(t *testing.T) {
 
 // The leader's query can overtake its refusal.
 func TestAdmittedVoterForgetsRefusalAsDuplicate(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool { return to == voter && message.MarkQuery != nil }
@@ -117,6 +123,7 @@ func TestAdmittedVoterForgetsRefusalAsDuplicate(t *testing.T) {
 }
 
 func TestVotersKeepVotesOnOtherMachines(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.powerOffIndefinitely()
 		s.others[0].powerOffIndefinitely()
@@ -128,6 +135,7 @@ func TestVotersKeepVotesOnOtherMachines(t *testing.T) {
 }
 
 func TestOldSnapshotOnAnotherMachineHasNoVote(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		moved, lagging := s.others[0], s.others[1]
 		lagging.powerOffIndefinitely()

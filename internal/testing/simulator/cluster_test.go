@@ -39,14 +39,17 @@ func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, erro
 }
 
 func TestClusterSeeds(t *testing.T) {
+	t.Parallel()
 	runClusterSeeds(t, RunCluster, "credited_leg_within_shard", "credited_leg_between_shards", "refunded_leg", "checked_cut", "lossy_recovery",
 		"reply_ok", "reply_duplicate", "reply_pending", "reply_insufficient", "reply_noaccount", "reply_overflow", "reply_execabort", "reply_expired")
 }
 
 func TestLossSeeds(t *testing.T) {
+	t.Parallel()
 	runClusterSeeds(t, RunLosses, "repaired_lost_debit", "repaired_lost_credit", "reply_of_old_voters")
 }
 
 func TestClusterSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	requireExactReplays(t, addBubble(t, RunCluster), (*scenarioSeedCount+2)/3)
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestDeposedPrimaryConfirmsNoRead(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.waitUntilIdle(s.primary)
 		s.separate(s.primary, s.others...)
@@ -24,6 +25,7 @@ func TestDeposedPrimaryConfirmsNoRead(t *testing.T) {
 }
 
 func TestFencedVotersAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.separateFromStore(s.primary)
 		// The old primary's streams outlast the election, of which it hears nothing.

@@ -35,6 +35,7 @@ func (n *node) eraseSealedCommit() {
 
 // The voters that return are a majority, and their logs have every frame.
 func TestVoterWithDamagedSyncPointKeepsItsVote(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.waitUntilIdle(s.primary)
 		for _, voter := range s.nodes {
@@ -51,6 +52,7 @@ func TestVoterWithDamagedSyncPointKeepsItsVote(t *testing.T) {
 }
 
 func TestVoterWithDamagedFrameElectsLogThatHasIt(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		damaged := s.others[0]
 		s.waitUntilIdle(s.primary)
@@ -67,6 +69,7 @@ func TestVoterWithDamagedFrameElectsLogThatHasIt(t *testing.T) {
 
 // No mark and no verified commit knows of the last write, which only the damaged voter and the lost primary had.
 func TestVoterWithDamagedFrameElectsNoLogThatLacksIt(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		damaged, lagging := s.others[0], s.others[1]
 		s.waitUntilIdle(s.primary)
@@ -85,6 +88,7 @@ func TestVoterWithDamagedFrameElectsNoLogThatLacksIt(t *testing.T) {
 }
 
 func TestDamageCostsVoteBeforeFormatVersion5(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		damaged := s.others[0]
 		s.waitUntilIdle(s.primary)
@@ -98,6 +102,7 @@ func TestDamageCostsVoteBeforeFormatVersion5(t *testing.T) {
 
 // Only the seal has the verified commit, as after a power loss that closely follows a flush.
 func TestVoterWithDamagedAppliedFramesIsElectedWithSealedCommit(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		source, lagging := s.others[0], s.others[1]
 		lagging.powerOffIndefinitely()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOldDiskTakesNewIncarnation(t *testing.T) {
+	t.Parallel()
 	// Each function leaves the voter with an image, and one kind of evidence against it.
 	for name, prepare := range map[string]func(*scenario, *node){
 		"earlier_boot": func(s *scenario, voter *node) {
@@ -50,6 +51,7 @@ func TestOldDiskTakesNewIncarnation(t *testing.T) {
 }
 
 func TestRemovedVoterKeepsItsWatermark(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		incarnation := voter.incarnation
@@ -66,6 +68,7 @@ func TestRemovedVoterKeepsItsWatermark(t *testing.T) {
 }
 
 func TestRolledBackVoterCatchesUpBeforeItIsAdded(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.captureImage(voter)
@@ -87,6 +90,7 @@ func TestRolledBackVoterCatchesUpBeforeItIsAdded(t *testing.T) {
 }
 
 func TestVoterAcknowledgesNothingUntilBootIsRecorded(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.separateFromStore(s.primary) // No newer watermark is published.
@@ -105,6 +109,7 @@ func TestVoterAcknowledgesNothingUntilBootIsRecorded(t *testing.T) {
 }
 
 func TestOlderSnapshotCostsIncarnation(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, donor := s.others[0], s.findNode("reader1")
 		s.separateFromStore(s.primary) // No newer watermark is published.
@@ -122,6 +127,7 @@ func TestOlderSnapshotCostsIncarnation(t *testing.T) {
 }
 
 func TestVoterKeepsLogThatIsAheadOfSnapshot(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, donor := s.others[0], s.findNode("reader1")
 		donor.applyStalledUntil = forever
@@ -133,6 +139,7 @@ func TestVoterKeepsLogThatIsAheadOfSnapshot(t *testing.T) {
 }
 
 func TestFailedSyncEndsProcess(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.leaveBehind(s.others[1])
@@ -144,6 +151,7 @@ func TestFailedSyncEndsProcess(t *testing.T) {
 }
 
 func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.clients.isStopped = true
 		s.waitUntilIdle(s.primary)
@@ -161,6 +169,7 @@ func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
 }
 
 func TestLogWithDamageInEarlierEpochIsChosen(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		behind, damaged := s.others[0], s.others[1]
 		s.waitUntilIdle(s.primary)

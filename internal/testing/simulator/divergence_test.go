@@ -9,6 +9,7 @@ import (
 
 // Two intact logs fork after the frames at which both conflict with an errant one.
 func TestForkedLogsOutvoteErrantLog(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		errant, successor := s.others[0], s.others[1]
 		errant.powerOffIndefinitely()
@@ -28,6 +29,7 @@ func TestForkedLogsOutvoteErrantLog(t *testing.T) {
 
 // The only promotable voter's uncommitted epoch conflicts with an errant log, and no third log decides.
 func TestCandidateWithDoubtfulLogAdoptsAnother(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate, errant := s.others[0], s.others[1]
 		s.allowPromotionOf(candidate)
@@ -55,6 +57,7 @@ func TestCandidateWithDoubtfulLogAdoptsAnother(t *testing.T) {
 
 // An epoch commits forged frames, which makes the running log of the deposed primary the errant one.
 func TestRestartedLogsOfLaterEpochOutvoteVerifiedLog(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		forger := s.others[0]
 		s.waitUntilIdle(s.primary)
@@ -91,6 +94,7 @@ func (s *scenario) summarizeHistory(first, second *node) {
 }
 
 func TestMemberWithSummarizedForkCompletesQuorum(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.forkAndPowerOff(s.primary)
 		s.summarizeHistory(s.others[0], s.others[1])
@@ -101,6 +105,7 @@ func TestMemberWithSummarizedForkCompletesQuorum(t *testing.T) {
 }
 
 func TestVotersWithSummarizedForksSupplySecondZone(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voters := s.listVoters() // Their zones are a, b, c, a, b.
 		s.forkAndPowerOff(voters[1])
@@ -115,6 +120,7 @@ func TestVotersWithSummarizedForksSupplySecondZone(t *testing.T) {
 }
 
 func TestForkSearchPassesPurgedFrames(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.applyStalledUntil = forever // It then restarts without knowing what is committed.
 		s.extendLog(s.primary, 1000)
@@ -133,6 +139,7 @@ func TestForkSearchPassesPurgedFrames(t *testing.T) {
 }
 
 func TestCandidateCopiesSummarizedEpochs(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate := s.others[0]
 		candidate.powerOffIndefinitely()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDrainedVotersCanBeSwitchedOffWhileTheySubstitute(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
 		t.Run(string(rule), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -34,6 +35,7 @@ func TestDrainedVotersCanBeSwitchedOffWhileTheySubstitute(t *testing.T) {
 }
 
 func TestDrainedVotersCanBeSwitchedOffAfterFailover(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		rule           durability.Rule
 		drainedIndexes []int
@@ -72,6 +74,7 @@ func TestDrainedVotersCanBeSwitchedOffAfterFailover(t *testing.T) {
 
 // Three undrained voters in two zones run at the end. The primary had removed one of them before the substitute joined.
 func TestDrainedSubstituteCanBeSwitchedOffAfterTwoFailures(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone} {
 		for _, hasSwitchover := range []bool{false, true} {
 			t.Run(fmt.Sprintf("rule=%s,has_switchover=%t", rule, hasSwitchover), func(t *testing.T) {

@@ -30,6 +30,7 @@ func (s *scenario) expectNoWriteFor(duration time.Duration) {
 }
 
 func TestWriteGapWithoutStore(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(s *scenario){
 		"crash":      func(s *scenario) { s.primary.kill() },
 		"power_loss": func(s *scenario) { s.primary.powerOffIndefinitely() },
@@ -65,6 +66,7 @@ func TestWriteGapWithoutStore(t *testing.T) {
 }
 
 func TestAckSetChangesAndRestartsNeedNoStore(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.store.disconnect(forever)
 		for _, voter := range s.listVoters() {
@@ -83,6 +85,7 @@ func TestAckSetChangesAndRestartsNeedNoStore(t *testing.T) {
 }
 
 func TestSequentialFailuresLeaveTwoVotersWriting(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		first := s.findVoterInOtherZone(s.primary)
 		survivors := []*node{first, s.findVoterInOtherZone(first)}
@@ -96,6 +99,7 @@ func TestSequentialFailuresLeaveTwoVotersWriting(t *testing.T) {
 }
 
 func TestOneBadLinkChangesNoPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.expectNoEvent(shard.EventDeposed, func() {
 			for _, voter := range s.others {
@@ -107,6 +111,7 @@ func TestOneBadLinkChangesNoPrimary(t *testing.T) {
 }
 
 func TestVoteWaitsForDurablePromise(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.waitUntilIdle(s.primary)
 		s.others[0].diskStalledUntil = s.now + forever
@@ -117,6 +122,7 @@ func TestVoteWaitsForDurablePromise(t *testing.T) {
 }
 
 func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		minorityVoter := s.findVoterInOtherZone(s.primary)
 		majority := removeNodes(s.others, minorityVoter)
@@ -144,6 +150,7 @@ func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 // The frames that a voter drops without a known fork point may include the one
 // that replaced a configuration, in which it would then vote again.
 func TestTruncationAtUnknownForkPointRestoresNoOldQuorum(t *testing.T) {
+	t.Parallel()
 	testTruncationAtUnknownForkPoint(t, nil)
 	// MarkReport.Commit would stop that vote too, but earlier releases send none.
 	testTruncationAtUnknownForkPoint(t, func(_, _ *node, message protocol.Message) bool {
@@ -194,6 +201,7 @@ func (s *scenario) switchOverTo(target *node) {
 }
 
 func TestSwitchoverIsRefusedWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		target := s.findVoterInOtherZone(s.primary)
 		for _, voter := range removeNodes(s.others, target) {
@@ -207,6 +215,7 @@ func TestSwitchoverIsRefusedWithoutQuorum(t *testing.T) {
 }
 
 func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.allowPromotionOf(s.others[0])
 		var first protocol.Message
@@ -228,6 +237,7 @@ func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
 }
 
 func TestVoterThatMovesDownTheTreeDoesNotSuspectThePrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		moved := s.others[0]
 		moved.reparent(s.others[1].id)
@@ -239,6 +249,7 @@ func TestVoterThatMovesDownTheTreeDoesNotSuspectThePrimary(t *testing.T) {
 }
 
 func TestFirstStartUsesInputsThatPrecedeTheBootView(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, record := s.others[0], s.store.record
 		s.separateFromStore(voter)

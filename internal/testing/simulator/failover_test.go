@@ -14,6 +14,7 @@ import (
 )
 
 func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate, source := s.others[0], s.others[1]
 		s.allowPromotionOf(candidate)
@@ -36,6 +37,7 @@ func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
 }
 
 func TestVoterVotesOnceInEachEpoch(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, candidate := s.others[0], s.others[1]
 		hasVoted := false
@@ -51,6 +53,7 @@ func TestVoterVotesOnceInEachEpoch(t *testing.T) {
 }
 
 func TestVotesCountByTheNewestConfiguration(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate, removed, lagging, current := s.others[0], s.others[1], s.others[2], s.others[3]
 		s.allowPromotionOf(candidate)
@@ -70,6 +73,7 @@ func TestVotesCountByTheNewestConfiguration(t *testing.T) {
 }
 
 func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		discarder, candidate := s.others[0], s.others[1]
 		s.allowPromotionOf(candidate)
@@ -97,6 +101,7 @@ func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
 }
 
 func TestErrantLogIsNotChosenIfOthersSuffice(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		errant := s.others[0]
 		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool { return message.PreVote != nil && to != errant }
@@ -112,6 +117,7 @@ func TestErrantLogIsNotChosenIfOthersSuffice(t *testing.T) {
 }
 
 func TestErrantLogIsNotChosenIfItsForkIsHidden(t *testing.T) {
+	t.Parallel()
 	for name, hideFork := range map[string]func(errant *node){
 		"beyond_retention": func(*node) {},
 		"unreadable": func(errant *node) {
@@ -151,6 +157,7 @@ func TestErrantLogIsNotChosenIfItsForkIsHidden(t *testing.T) {
 }
 
 func TestErrantLogIsNotChosenAfterShardRestart(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		errant := s.others[0]
 		errant.kill()
@@ -164,6 +171,7 @@ func TestErrantLogIsNotChosenAfterShardRestart(t *testing.T) {
 // The winner meets the rule only with a voter that is fetching a snapshot, until the lost primary returns.
 // One that is not drained stays a member, as the tie-breaker.
 func TestReturnedPrimaryAwaitsNoSnapshot(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
 		for _, voterCount := range []int{3, 5} {
 			for _, isDrained := range []bool{true, false} {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestContendedPrimaryWithHealthySuccessorsIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.service.WaitPercent, s.others[0].service.WaitPercent = election.MaxWaitPercent, election.MaxWaitPercent
 		s.runFor(time.Second)
@@ -19,6 +20,7 @@ func TestContendedPrimaryWithHealthySuccessorsIsReplacedAtOnce(t *testing.T) {
 }
 
 func TestFailureOfWinnerCostsOneMoreShortTimeout(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []shard.EventKind{shard.EventPrimaryLost, shard.EventRevoked, shard.EventFailover} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -32,6 +34,7 @@ func TestFailureOfWinnerCostsOneMoreShortTimeout(t *testing.T) {
 }
 
 func TestOneStalledVoterMakesNoWriteLate(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.runFor(time.Second)
 		for range 30 {
@@ -44,6 +47,7 @@ func TestOneStalledVoterMakesNoWriteLate(t *testing.T) {
 
 // The voter stalls with the pre-votes on their way, and resumes after the election.
 func TestStalledVoterRunsOnNoOldPreVotes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		stalled := s.others[0]
 		s.preferHostOf(stalled)

@@ -29,6 +29,7 @@ func (s *scenario) forceFailoverTo(survivors ...*node) {
 
 // The old voter sends a pre-vote to a survivor, whose reply has the new origin.
 func TestOldVoterThatAdoptsOriginServesNoLostWrite(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		survivors := []*node{s.findNode("voter2"), s.findNode("voter3")}
@@ -45,6 +46,7 @@ func TestOldVoterThatAdoptsOriginServesNoLostWrite(t *testing.T) {
 }
 
 func TestWriteThatSecondForcedFailoverRestoresIsNotListedAsLost(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		replicas, voters := removeNodes(s.nodes, s.listVoters()...), s.listVoters()
@@ -68,6 +70,7 @@ func TestWriteThatSecondForcedFailoverRestoresIsNotListedAsLost(t *testing.T) {
 }
 
 func TestForcedFailoverContinuesFromLogWithDamagedAppliedFrames(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		source, lagging := s.others[0], s.others[1]
@@ -93,6 +96,7 @@ func TestForcedFailoverContinuesFromLogWithDamagedAppliedFrames(t *testing.T) {
 
 // The former primary's own log still names it as a member, but the leader permits it no uncommitted frames.
 func TestDemotedVoterFindsForkPointInSummary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		s.separate(s.primary, s.others...)
@@ -114,6 +118,7 @@ func TestDemotedVoterFindsForkPointInSummary(t *testing.T) {
 
 // TestDemotedVoterFindsForkPointInSummary is the same case with a reachable store.
 func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
+	t.Parallel()
 	script := func(s *scenario) {
 		s.startController()
 		s.separate(s.primary, s.others...)
@@ -141,6 +146,7 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 
 // TestOperationSeeds has found a bug with each of these seeds.
 func TestFixedOperationSeeds(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{780001176, 780001870, 780005568, 1400001156, 1400010516, 1400022496, 1400030481, 1400041425, 2200009291, 2330014557} {
 		if _, err := RunOperations(seed, getTrace()); err != nil {
 			t.Errorf("seed=%d: %v", seed, err)
@@ -150,6 +156,7 @@ func TestFixedOperationSeeds(t *testing.T) {
 
 // The survivors of the first failover lose their disks while the old voters are errant, and have no snapshot yet.
 func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		replicas, voters := removeNodes(s.nodes, s.listVoters()...), s.listVoters()
@@ -177,6 +184,7 @@ func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
 
 // The reader still follows the old voters, and no controller reaches it.
 func TestAddedNodeServesNoLostWrite(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		c, reader := s.controller, s.findNode("reader1")
@@ -194,6 +202,7 @@ func TestAddedNodeServesNoLostWrite(t *testing.T) {
 
 // The reader restarts on a copy of its disk from before the fence. It reaches the old voters, and the store or one survivor.
 func TestRolledBackFencedNodeServesNoLostWrite(t *testing.T) {
+	t.Parallel()
 	for _, reachesStore := range []bool{true, false} {
 		runScenario(t, func(s *scenario) {
 			s.startController()
@@ -223,6 +232,7 @@ func TestRolledBackFencedNodeServesNoLostWrite(t *testing.T) {
 
 // A controller fences the voter, which cannot read that controller's store. The old store then returns, beside the other old voters.
 func TestOldStoreTakesNoFencedVoterBack(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		voter, record := s.others[0], s.store.record
@@ -246,6 +256,7 @@ func TestOldStoreTakesNoFencedVoterBack(t *testing.T) {
 
 // A second recovery fences the survivors and never ends. The old voters reach only them.
 func TestSurvivorThatIsFencedAgainStaysWitness(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		replicas, voters := removeNodes(s.nodes, s.listVoters()...), s.listVoters()
@@ -279,6 +290,7 @@ func useShortRetention(c *config) { c.retentionSize = c.segmentSize }
 
 // The source and the first other voter would form the first ack set, of which every later epoch needs a quorum.
 func TestForcedFailoverAwaitsNoSnapshotBesideCurrentSurvivors(t *testing.T) {
+	t.Parallel()
 	const voteDelay = time.Second
 	runScenario(t, func(s *scenario) {
 		s.startController()

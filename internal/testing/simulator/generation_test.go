@@ -7,6 +7,7 @@ import (
 
 // A stream from the primary of a forced failover raises an old voter's promise, but carries no origin.
 func TestOldVotersElectNobodyInLaterGeneration(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, generation := s.others[0], s.store.record.PrimaryEpoch.Generation()
 		directory := voter.process.directory
@@ -25,6 +26,7 @@ func TestOldVotersElectNobodyInLaterGeneration(t *testing.T) {
 
 // The other nodes are the old voters' side of a forced failover, which only the reader has joined.
 func TestSurvivorTakesNoFrameFromEarlierGeneration(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		reader := removeNodes(s.nodes, s.listVoters()...)[0]
 		directory := reader.process.directory

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSlowPrimaryTransfersLeadership(t *testing.T) {
+	t.Parallel()
 	for name, slowDown := range map[string]func(*node, time.Duration){
 		"link":      (*node).throttleLink,
 		"processor": (*node).throttleProcessor,
@@ -38,6 +39,7 @@ func TestSlowPrimaryTransfersLeadership(t *testing.T) {
 }
 
 func TestEquallySlowVotersKeepTheirPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.expectNoEvent(shard.EventDeposed, func() {
 			for range 10 {
@@ -51,6 +53,7 @@ func TestEquallySlowVotersKeepTheirPrimary(t *testing.T) {
 }
 
 func TestFalseAlarmsDelayNoFailover(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for range 8 {
 			s.getPrimary().pause(150 * time.Millisecond)
@@ -63,6 +66,7 @@ func TestFalseAlarmsDelayNoFailover(t *testing.T) {
 }
 
 func TestLinksSlowerThanTheTimeoutKeepTheirPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.config.zoneLatency = 5 * electionTimeout
 		s.runFor(10 * time.Second)
@@ -75,6 +79,7 @@ func TestLinksSlowerThanTheTimeoutKeepTheirPrimary(t *testing.T) {
 }
 
 func TestSlowPrimaryChoosesNoLaggingVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		lagging := s.others[0]
 		s.preferHostOf(lagging)
@@ -100,6 +105,7 @@ func (s *scenario) preferHostOf(voter *node) {
 }
 
 func TestEveryChangeOfPrimaryAvoidsHostsWithPrimaries(t *testing.T) {
+	t.Parallel()
 	for name, replacePrimary := range map[string]func(*scenario){
 		"crash":        func(s *scenario) { s.primary.kill() },
 		"power_loss":   func(s *scenario) { s.primary.powerOffIndefinitely() },
@@ -119,6 +125,7 @@ func TestEveryChangeOfPrimaryAvoidsHostsWithPrimaries(t *testing.T) {
 }
 
 func TestBurstDeposesNoPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.service.ReadLatency = 5 * electionTimeout
 		s.expectThroughout(2*time.Second, "the primary stays", func() bool {
@@ -129,6 +136,7 @@ func TestBurstDeposesNoPrimary(t *testing.T) {
 }
 
 func TestSlownessThatFollowsTheRoleChangesPrimaryRarely(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		countChanges := func(duration time.Duration) int {
 			before := s.countElections()
@@ -145,6 +153,7 @@ func TestSlownessThatFollowsTheRoleChangesPrimaryRarely(t *testing.T) {
 }
 
 func TestLateVotesShrinkNoAckSet(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		// Two of the four members win, and the third is only paused.
 		s.others[0].powerOffIndefinitely()
@@ -157,6 +166,7 @@ func TestLateVotesShrinkNoAckSet(t *testing.T) {
 }
 
 func TestSlowPrimaryIsReplacedIfItsRequestIsLost(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.TimeoutNow != nil }
 		s.interruptAtEvent(shard.EventSlowPrimary, func() { s.primary.service.ReadLatency = time.Second }, func(*node) {})
@@ -165,6 +175,7 @@ func TestSlowPrimaryIsReplacedIfItsRequestIsLost(t *testing.T) {
 }
 
 func TestBulkLoadKeepsItsPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.service.HasBulkLoad = true
 		s.expectNoEvent(shard.EventEstablished, func() {
@@ -181,6 +192,7 @@ func TestBulkLoadKeepsItsPrimary(t *testing.T) {
 }
 
 func TestStarvedVotersDoNotElectInALoop(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		stallVoters := func(duration time.Duration) {
 			for end := s.now + duration; s.now < end; s.runFor(20 * time.Millisecond) {
@@ -195,6 +207,7 @@ func TestStarvedVotersDoNotElectInALoop(t *testing.T) {
 }
 
 func TestUnusablePrimaryHandsOverToSlowVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, voter := range s.others {
 			voter.service.ReadLatency = 5 * electionTimeout
@@ -207,6 +220,7 @@ func TestUnusablePrimaryHandsOverToSlowVoter(t *testing.T) {
 }
 
 func TestSchedulingDelayDeposesNoPrimaryOfContendedVoters(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, voter := range s.nodes {
 			voter.service.WaitPercent = election.MaxWaitPercent

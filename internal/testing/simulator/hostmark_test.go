@@ -19,6 +19,7 @@ func (n *node) rollBackVolume() {
 }
 
 func TestVolumeRollbackIsNoticedWithoutOtherHolders(t *testing.T) {
+	t.Parallel()
 	for index, role := range []string{"primary", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -47,6 +48,7 @@ func TestVolumeRollbackIsNoticedWithoutOtherHolders(t *testing.T) {
 }
 
 func TestVolumeRollbackPastUndeliveredVoteIsNoticed(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate, voter := s.others[0], s.others[1]
 		s.allowPromotionOf(candidate)
@@ -63,6 +65,7 @@ func TestVolumeRollbackPastUndeliveredVoteIsNoticed(t *testing.T) {
 }
 
 func TestHostMarkOfOtherDiskIsIgnored(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, n := range s.nodes {
 			n.kill()
@@ -75,10 +78,12 @@ func TestHostMarkOfOtherDiskIsIgnored(t *testing.T) {
 
 // No mark exceeds the old disk, but the relays and readers have the write that it lacks.
 func TestRolledBackVoterElectsNoLogThatReplicaExceeds(t *testing.T) {
+	t.Parallel()
 	testRollbackBesideReplicas(t, getKnownCommit, 0, func(*node) {})
 }
 
 func TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds(t *testing.T) {
+	t.Parallel()
 	testRollbackBesideReplicas(t, getKnownCommit, 0, func(replica *node) {
 		replica.kill()
 		replica.eraseSealedCommit()
@@ -87,6 +92,7 @@ func TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds(t *testing.T) {
 }
 
 func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
+	t.Parallel()
 	testRollbackBesideReplicas(t, getKnownCommit, 1500*time.Millisecond, func(replica *node) {
 		replica.losePower(0)
 		replica.eraseSealedCommit()
@@ -95,11 +101,13 @@ func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
 
 // The replicas lose power before the periodic save, so only their seals have the commit.
 func TestRollbackIsNoticedBesideRebootedReplicas(t *testing.T) {
+	t.Parallel()
 	testRollbackBesideReplicas(t, getSyncedCommit, 0, func(replica *node) { replica.losePower(0) })
 }
 
 // The reader has applied and sealed frames that no voter has, and the election needs every running voter.
 func TestErrantReplicaBlocksNoElectionOfRestartedVoters(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.expectWrites()
 		for _, voter := range s.listVoters() {
@@ -170,6 +178,7 @@ func testRollbackBesideReplicas(t *testing.T, getEnd getProgressEnd, restartDela
 
 // The holders are voters outside the ack set, whose votes do not count.
 func TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		rolledBack, lagging, drained := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
 		s.store.updatePlan(func(plan *shard.Plan) {
@@ -197,6 +206,7 @@ func TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds(t *testing.T
 // This is the limit that docs/guarantees.md states. The rolled-back machine has restarted too, so the three running
 // voters see exactly what they would if the write had never happened. The checker must see the loss.
 func TestCheckerSeesRollbackThatNoRunningNodeCanDisprove(t *testing.T) {
+	t.Parallel()
 	err := runScenarioSeed(0, func(s *scenario) {
 		rolledBack := s.findVoterInOtherZone(s.primary)
 		holder := removeNodes(s.others, rolledBack)[0]

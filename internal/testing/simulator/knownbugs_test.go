@@ -22,6 +22,7 @@ func runFailingScenario(t *testing.T, check string, script func(*scenario), edit
 
 // Each writer reaches only one voter, and reports to it while another one leads.
 func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
+	t.Parallel()
 	newScript := func(writerCount int) func(*scenario) {
 		return func(s *scenario) {
 			sendReports := func() {

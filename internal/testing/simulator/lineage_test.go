@@ -11,6 +11,7 @@ import (
 // Each seed draws how the voters that a forced failover has replaced come back. Each restarted one reaches a single
 // survivor once it has a network. The checker fails any reply in their history (G2, G4).
 func TestReturningVoterSeeds(t *testing.T) {
+	t.Parallel()
 	for seed := range 4 * *scenarioSeedCount {
 		edits := []func(*config){useOnlyVoters}
 		if seed%2 == 0 {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestElectionFinishesOnSlowDisksAndLinks(t *testing.T) {
+	t.Parallel()
 	// Each step of a campaign takes about as long as its first timeout, or always longer.
 	for _, latency := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond} {
 		runScenario(t, func(s *scenario) {
@@ -24,6 +25,7 @@ func TestElectionFinishesOnSlowDisksAndLinks(t *testing.T) {
 
 // Without pongs no voter measures its links, so only the backoff lengthens the timeouts.
 func TestElectionFinishesOnUnmeasuredSlowLinks(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Pong != nil }
 		s.config.zoneLatency, s.config.syncLatency = 400*time.Millisecond, 200*time.Millisecond
@@ -33,6 +35,7 @@ func TestElectionFinishesOnUnmeasuredSlowLinks(t *testing.T) {
 }
 
 func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		owner := s.others[0]
 		s.separateFromStore(owner)
@@ -48,6 +51,7 @@ func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
 }
 
 func TestFailoverSurvivesDeathAfterEachStep(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []shard.EventKind{shard.EventPrimaryLost, shard.EventRevoked, shard.EventEstablished, shard.EventFailover} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -60,6 +64,7 @@ func TestFailoverSurvivesDeathAfterEachStep(t *testing.T) {
 }
 
 func TestFailoverUnderEveryRule(t *testing.T) {
+	t.Parallel()
 	for _, rule := range durability.Rules {
 		t.Run(string(rule), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -78,6 +83,7 @@ func TestFailoverUnderEveryRule(t *testing.T) {
 }
 
 func TestStalledDiskCausesFailover(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.diskStalledUntil = forever
 		s.expectWrites()
@@ -86,6 +92,7 @@ func TestStalledDiskCausesFailover(t *testing.T) {
 }
 
 func TestPausedPrimaryRejoinsWithoutSnapshot(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.expectNoEvent(shard.EventRebuild, func() {
 			s.separate(s.primary, s.others...)
@@ -100,6 +107,7 @@ func TestPausedPrimaryRejoinsWithoutSnapshot(t *testing.T) {
 }
 
 func TestWritesAreRefusedUntilRevocationIsPossible(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, n := range []*node{s.primary, s.others[0], s.others[1]} {
 			n.powerOffIndefinitely()
@@ -114,6 +122,7 @@ func TestWritesAreRefusedUntilRevocationIsPossible(t *testing.T) {
 }
 
 func TestStoreOutageStopsNoWrites(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.store.disconnect(forever)
 		s.clients.maxWriteLatency = 0
@@ -124,6 +133,7 @@ func TestStoreOutageStopsNoWrites(t *testing.T) {
 }
 
 func TestShortStallsCauseNoElection(t *testing.T) {
+	t.Parallel()
 	const duration = 200 * time.Millisecond
 	pause := func(n *node) { n.pause(duration) }
 	stallDisk := func(n *node) { n.diskStalledUntil = n.now + duration }
@@ -147,6 +157,7 @@ func TestShortStallsCauseNoElection(t *testing.T) {
 }
 
 func TestToleranceAfterFormerVoterLeads(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		former := s.findNode("relay1")
 		s.store.updatePlan(func(plan *shard.Plan) {
@@ -163,6 +174,7 @@ func TestToleranceAfterFormerVoterLeads(t *testing.T) {
 }
 
 func TestOneBadLinkCausesNoFailover(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{3, 5} {
 		for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
 			t.Run(fmt.Sprintf("%s_of_%d", rule, voterCount), func(t *testing.T) {
@@ -189,6 +201,7 @@ func TestOneBadLinkCausesNoFailover(t *testing.T) {
 }
 
 func TestSwitchoverToLaggingVoterIsRefused(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.others[0].diskStalledUntil = forever
 		s.runFor(time.Second)
@@ -200,6 +213,7 @@ func TestSwitchoverToLaggingVoterIsRefused(t *testing.T) {
 }
 
 func TestSwitchoverLeavesNoRequestInDoubt(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, target := range s.others {
 			s.requestSwitchover(target.id)
@@ -212,6 +226,7 @@ func TestSwitchoverLeavesNoRequestInDoubt(t *testing.T) {
 
 // The stalls make every follower unhealthy, and so the timeout and the ticks long. Both shorten again during a later stall.
 func TestFollowersThatAnswerPingsCauseNoFailover(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.config.zoneLatency = electionTimeout / 4
 		s.expectNoEvent(shard.EventPrimaryLost, func() {

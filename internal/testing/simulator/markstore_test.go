@@ -19,6 +19,7 @@ func (s *scenario) expectDiskRefused(voter *node) {
 }
 
 func TestRestartedShardWaitsForMarkStore(t *testing.T) {
+	t.Parallel()
 	for name, restore := range map[string]func(s *scenario){
 		"store":  func(s *scenario) { s.network.heal() },
 		"member": func(s *scenario) { s.primary.restorePower() },
@@ -44,6 +45,7 @@ func TestRestartedShardWaitsForMarkStore(t *testing.T) {
 
 // Every voter restarts after each epoch's first frame is synced by its leader, and before it commits.
 func TestUncommittedEpochsDoNotGrowState(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voters := s.listVoters()
 		restartVoters := func() {
@@ -66,6 +68,7 @@ func TestUncommittedEpochsDoNotGrowState(t *testing.T) {
 }
 
 func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.losePowerEverywhere(0)
 		s.primary.powerOffIndefinitely()
@@ -74,6 +77,7 @@ func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {
 }
 
 func TestDistantMarkStoreRefusesRolledBackShard(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.store.disconnect(forever)
 		for _, voter := range s.listVoters() {
@@ -89,6 +93,7 @@ func TestDistantMarkStoreRefusesRolledBackShard(t *testing.T) {
 }
 
 func TestLostUncommittedAcknowledgementLeavesMark(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		for _, other := range s.others[1:] {
@@ -103,6 +108,7 @@ func TestLostUncommittedAcknowledgementLeavesMark(t *testing.T) {
 }
 
 func TestLostVoteLeavesMark(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		candidate, voter := s.others[0], s.others[1]
 		s.allowPromotionOf(candidate)
@@ -116,6 +122,7 @@ func TestLostVoteLeavesMark(t *testing.T) {
 }
 
 func TestReaderOfLaterGenerationRefusesButDeposesNobody(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		later := protocol.Message{StoreID: "other", Origin: &shard.Origin{Epoch: s.epoch.NextGeneration(), StoreID: "other"}}
 		s.expectNoEvent(shard.EventDeposed, func() {
@@ -134,6 +141,7 @@ func TestReaderOfLaterGenerationRefusesButDeposesNobody(t *testing.T) {
 }
 
 func TestCrashLoopDuringElectionsLosesNoIncarnation(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []shard.EventKind{shard.EventAbandoned, shard.EventEstablished} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -151,6 +159,7 @@ func TestCrashLoopDuringElectionsLosesNoIncarnation(t *testing.T) {
 }
 
 func TestLateMarkStoreIsAskedBeforeElection(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, markStore := s.others[0], s.others[1]
 		s.store.disconnect(forever)
@@ -175,6 +184,7 @@ func TestLateMarkStoreIsAskedBeforeElection(t *testing.T) {
 }
 
 func TestStoreOfLaterGenerationRefusesRestartedVoters(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.primary.losePowerEverywhere(0)
 		s.store.record = shard.Record{StoreID: "other", Revision: 1, Epoch: s.epoch.NextGeneration()}
@@ -183,6 +193,7 @@ func TestStoreOfLaterGenerationRefusesRestartedVoters(t *testing.T) {
 }
 
 func TestVoteOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
+	t.Parallel()
 	for name, loseDisk := range map[string]func(*node){
 		"empty": func(n *node) { n.emptyDisk(0) },
 		"old":   func(n *node) { n.replaceDisk(n.image.root, 0) },

@@ -11,6 +11,7 @@ import (
 )
 
 func TestVoterWithOldPlanKeepsCommittedRule(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		outdated := s.others[0]
 		s.separateFromStore(outdated)
@@ -26,6 +27,7 @@ func TestVoterWithOldPlanKeepsCommittedRule(t *testing.T) {
 }
 
 func TestVoterWithFrozenDiskLeavesAckSet(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		frozen := []*node{s.findNode("voter2"), s.findNode("voter5")}
 		if slices.Contains(frozen, s.primary) {
@@ -41,6 +43,7 @@ func TestVoterWithFrozenDiskLeavesAckSet(t *testing.T) {
 }
 
 func TestWinnerDropsLostPrimaryIfOnlyRebuildingVoterCanCommit(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voters := s.listVoters() // Their zones are a, b, c, a, b.
 		s.expect(s.primary == voters[0], "the first voter leads")
@@ -60,6 +63,7 @@ func TestWinnerDropsLostPrimaryIfOnlyRebuildingVoterCanCommit(t *testing.T) {
 }
 
 func TestStallOfAllVotersDuringElectionDelaysNoLaterFailover(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.runFor(2 * time.Second)
 		for _, voter := range s.others {
@@ -75,6 +79,7 @@ func TestStallOfAllVotersDuringElectionDelaysNoLaterFailover(t *testing.T) {
 
 // Under cross_zone one follower satisfies the rule, but the other three voters have not seen the epoch's first frame.
 func TestFirstFrameAwaitsQuorumOfPreviousElectors(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		var epoch gtid.Epoch
 		s.interruptAtEvent(shard.EventEstablished, func() { s.requestSwitchover(s.findVoterInOtherZone(s.primary).id) }, func(winner *node) {

@@ -23,6 +23,7 @@ func (s *scenario) giveAddressToCopy(original, neighbor *node) (successor *node)
 
 // The primary commits with the original, while the other voter reaches only the copy.
 func TestCopyAtAddressOfRunningVoterElectsNobody(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		original, other := s.others[0], s.others[1]
 		s.separate(s.primary, other)
@@ -36,6 +37,7 @@ func TestCopyAtAddressOfRunningVoterElectsNobody(t *testing.T) {
 }
 
 func TestMovedDiskRejoinsThroughPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		moved := s.others[0]
 		moved.moveDisk(0)
@@ -50,6 +52,7 @@ func TestMovedDiskRejoinsThroughPrimary(t *testing.T) {
 }
 
 func TestVotersThatHaveAllMovedNeedNoConfirmation(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, voter := range s.listVoters() {
 			voter.moveDisk(0)
@@ -61,6 +64,7 @@ func TestVotersThatHaveAllMovedNeedNoConfirmation(t *testing.T) {
 
 // All three addresses now belong to moved disks, and one original still reaches the others.
 func TestOriginalOfMovedVotersAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		original, rest := s.others[0], []*node{s.primary, s.others[1]}
 		epoch := original.process.directory.State().PromisedEpoch

@@ -32,6 +32,7 @@ func (s *scenario) expectWriteLatency(limit time.Duration, action func()) {
 }
 
 func TestMovedVoterOutlivesTwoOthers(t *testing.T) {
+	t.Parallel()
 	// The voters' zones are a, b, c, a, b. The first leads, and the third moves under the fourth.
 	for name, lostIndexes := range map[string][]int{"zone": {1, 4}, "primary_and_parent": {0, 3}, "parent_and_another": {3, 1}} {
 		for _, isMovedFirst := range []bool{true, false} {
@@ -56,6 +57,7 @@ func TestMovedVoterOutlivesTwoOthers(t *testing.T) {
 }
 
 func TestMoveBesideSlowVotersDelaysNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, parent := range []string{"voter2", "voter4", "reader1"} {
 		t.Run(parent, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -69,6 +71,7 @@ func TestMoveBesideSlowVotersDelaysNoWrite(t *testing.T) {
 }
 
 func TestMovedVoterLeavesFaultyParentPromptly(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(parent, voter *node){
 		"crash":      func(parent, _ *node) { parent.kill() },
 		"power_loss": func(parent, _ *node) { parent.powerOffIndefinitely() },
@@ -91,6 +94,7 @@ func TestMovedVoterLeavesFaultyParentPromptly(t *testing.T) {
 }
 
 func TestMovedVoterTakesNoUncommittedFrameFromErrantParent(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		parent, voter := s.others[0], s.others[1]
 		s.chain(voter, parent)
@@ -107,6 +111,7 @@ func TestMovedVoterTakesNoUncommittedFrameFromErrantParent(t *testing.T) {
 }
 
 func TestVoterMovesBeforeFormatVersion3(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, parent := s.others[0], s.others[1]
 		s.expectWriteLatency(10*time.Millisecond, func() { voter.reparent(parent.id) })

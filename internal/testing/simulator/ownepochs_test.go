@@ -7,6 +7,7 @@ import (
 )
 
 func TestShardSkipsSharedEpochsAtActivation(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.expect(s.epoch.IsShared(), "the shard keeps its epochs before the activation")
 		s.expectNoEvent(shard.EventErrant, func() {

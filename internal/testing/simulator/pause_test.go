@@ -12,6 +12,7 @@ import (
 
 // The target's request deposes the primary, and then the disks stall for longer than its campaign lasts.
 func TestStalledSwitchoverCompletesWhileFailoverIsPaused(t *testing.T) {
+	t.Parallel()
 	for _, stallDuration := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
 		t.Run(stallDuration.String(), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -43,6 +44,7 @@ func TestStalledSwitchoverCompletesWhileFailoverIsPaused(t *testing.T) {
 }
 
 func TestFailedSwitchoverEndsWithPrimaryWhileFailoverIsPaused(t *testing.T) {
+	t.Parallel()
 	for _, isDrained := range []bool{false, true} {
 		t.Run(fmt.Sprint("drained=", isDrained), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {

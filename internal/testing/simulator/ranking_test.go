@@ -18,6 +18,7 @@ func (s *scenario) stallDownstreamOf(voter *node) {
 }
 
 func TestFailoverPrefersRecentlyStalledVoterToUnfitOne(t *testing.T) {
+	t.Parallel()
 	for name, impair := range map[string]func(*scenario, *node){
 		"full_disk": func(_ *scenario, voter *node) { voter.service.IsUnusable = true },
 		"far_behind": func(s *scenario, voter *node) {
@@ -45,6 +46,7 @@ func TestFailoverPrefersRecentlyStalledVoterToUnfitOne(t *testing.T) {
 }
 
 func TestLaggingVoterLeadsOnceCurrentOneHasFailed(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, voter := range s.others[1:] {
 			s.stallDownstreamOf(voter)

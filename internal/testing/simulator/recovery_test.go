@@ -24,6 +24,7 @@ func (s *scenario) forceRecovery(first *node) {
 
 // A recovery erases the marks that prove a rollback, so the incarnation that they describe must end with them.
 func TestRolledBackIncarnationEndsAtStoreRecovery(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.forceRecovery(voter)
@@ -35,6 +36,7 @@ func TestRolledBackIncarnationEndsAtStoreRecovery(t *testing.T) {
 }
 
 func TestVoterWithoutOriginKeepsItsVoteAtStoreRebuild(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.separate(voter, s.nodes...)
@@ -49,6 +51,7 @@ func TestVoterWithoutOriginKeepsItsVoteAtStoreRebuild(t *testing.T) {
 }
 
 func TestRecoveredShardWaitsForItsSource(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		lagging := s.others[:2]
 		for _, voter := range lagging {
@@ -70,6 +73,7 @@ func TestRecoveredShardWaitsForItsSource(t *testing.T) {
 
 // A majority of the voters could start a new shard, but none of them has the last write.
 func TestRecoveredShardIgnoresMajorityWithoutItsSource(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		holder := s.others[slices.IndexFunc(s.others, func(n *node) bool { return n.getMember().Zone != s.primary.getMember().Zone })]
 		lagging := removeNodes(s.others, holder)
@@ -91,6 +95,7 @@ func TestRecoveredShardIgnoresMajorityWithoutItsSource(t *testing.T) {
 
 // The voter of the lost branch can vote only after its rebuild, for which the restarted primary is the only donor.
 func TestRecoveredShardSurvivesRestartDuringRebuild(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.store.restore(s.store.takeBackup())
 		s.store.startFencing()

@@ -10,6 +10,7 @@ const scenarioRegionLag = 200 * time.Millisecond
 func useRegionLag(c *config) { c.maxRegionLag = scenarioRegionLag }
 
 func TestRegionLagSeeds(t *testing.T) {
+	t.Parallel()
 	if totals := runSeeds(t, RunRegionLag); totals["acknowledged_write"] < 20*totals["seeds"] && !*isSafetyOnly {
 		t.Errorf("acknowledged_write=%d in seed_count=%d, expected that most seeds reply", totals["acknowledged_write"], totals["seeds"])
 	}
@@ -22,6 +23,7 @@ func (s *scenario) separateDistantRegion() {
 }
 
 func TestRegionLagKeepsLocalLatency(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.clients.maxWriteLatency = 0
 		s.runFor(time.Second)
@@ -32,6 +34,7 @@ func TestRegionLagKeepsLocalLatency(t *testing.T) {
 }
 
 func TestRegionLagStopsRepliesThroughFailovers(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.separateDistantRegion()
 		s.expectWriteWithin(scenarioRegionLag / 2)
@@ -46,6 +49,7 @@ func TestRegionLagStopsRepliesThroughFailovers(t *testing.T) {
 }
 
 func TestRegionLagWaitsForDistantDisks(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, n := range s.listRegion("distant") {
 			n.diskStalledUntil = forever
@@ -57,6 +61,7 @@ func TestRegionLagWaitsForDistantDisks(t *testing.T) {
 }
 
 func TestRegionLagCountsReadersWithoutRelays(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, n := range s.listRegion("distant")[2:] {
 			n.powerOffIndefinitely()
@@ -67,6 +72,7 @@ func TestRegionLagCountsReadersWithoutRelays(t *testing.T) {
 }
 
 func TestRegionLagCountsPrimarysOwnPause(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.allowPromotionOf(s.primary)
 		s.separateDistantRegion()

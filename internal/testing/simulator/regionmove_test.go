@@ -29,6 +29,7 @@ func (s *scenario) finishMove(region string) {
 }
 
 func TestMoveLeavesNoWriteInDoubt(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.startController()
 		s.runFor(time.Second)
@@ -41,6 +42,7 @@ func TestMoveLeavesNoWriteInDoubt(t *testing.T) {
 }
 
 func TestInterruptedMoveCanFinishOrGoBack(t *testing.T) {
+	t.Parallel()
 	for _, region := range []string{"distant", homeRegion} {
 		runScenario(t, func(s *scenario) {
 			s.startController()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRegionSeeds(t *testing.T) {
+	t.Parallel()
 	totals := runSeeds(t, RunRegions)
 	if totals["seeds"] < defaultSeedCount || *isSafetyOnly {
 		return
@@ -38,6 +39,7 @@ func (s *scenario) loseRegion(region string) {
 }
 
 func TestRegionLossCostsFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	for roundTrip, maxGap := range map[time.Duration]time.Duration{16 * time.Millisecond: 120 * time.Millisecond, 70 * time.Millisecond: 500 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -51,6 +53,7 @@ func TestRegionLossCostsFewRoundTrips(t *testing.T) {
 }
 
 func TestLostRegionStaysInAckSet(t *testing.T) {
+	t.Parallel()
 	for _, region := range voterRegions[1:] {
 		runScenario(t, func(s *scenario) {
 			s.runFor(time.Second)
@@ -69,6 +72,7 @@ func TestLostRegionStaysInAckSet(t *testing.T) {
 
 // With 2+1+1 working voters, only an ack set of 1+1+1 survives the loss of each region.
 func TestRegionLossIsSurvivedBesideDeadVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.listRegion("east")[0].powerOffIndefinitely()
 		s.waitUntilAckSetHas(3)
@@ -79,6 +83,7 @@ func TestRegionLossIsSurvivedBesideDeadVoter(t *testing.T) {
 }
 
 func TestNewShardCommitsNothingInTwoRegions(t *testing.T) {
+	t.Parallel()
 	config := newScenarioConfig()
 	useRegionMajority(16 * time.Millisecond)(&config)
 	s := &scenario{simulation: newSimulation(config, newRandom(0), getTrace())}
@@ -93,6 +98,7 @@ func TestNewShardCommitsNothingInTwoRegions(t *testing.T) {
 }
 
 func TestPrimaryReturnsToPrimaryRegion(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 16 * time.Millisecond
 	runScenario(t, func(s *scenario) {
 		s.loseRegion(homeRegion)

@@ -29,6 +29,7 @@ func (n *node) startWithReinstallation(donor *node) {
 }
 
 func TestReinstallationHidesNoRollback(t *testing.T) {
+	t.Parallel()
 	for name, isRolledBack := range map[string]bool{"intact": false, "rolled_back": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {

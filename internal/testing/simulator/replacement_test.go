@@ -7,6 +7,7 @@ import (
 )
 
 func TestReplacementSeeds(t *testing.T) {
+	t.Parallel()
 	totals := runSeeds(t, RunReplacements)
 	if totals["seeds"] < defaultSeedCount {
 		return

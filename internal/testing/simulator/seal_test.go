@@ -22,6 +22,7 @@ func (s *scenario) plantErrantFrames(isApplied bool) (errant *node) {
 }
 
 func TestErrantFramesOfNeededVoterAreNotAdopted(t *testing.T) {
+	t.Parallel()
 	for restartCount := range 3 {
 		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -40,6 +41,7 @@ func TestErrantFramesOfNeededVoterAreNotAdopted(t *testing.T) {
 }
 
 func TestVoterWithErrantStorageDoesNotVote(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.plantErrantFrames(true).start()
 		s.expectNoWriteFor(resumeTimeout)
@@ -50,6 +52,7 @@ func TestVoterWithErrantStorageDoesNotVote(t *testing.T) {
 
 // An earlier release seals nothing, and may have acknowledged what it appended.
 func TestFramesOfEarlierReleaseAreKept(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		directory := s.others[0].process.directory
 		s.waitUntil("the state is saved", s.others[0].process.stateWorker.isIdle)
@@ -64,6 +67,7 @@ func TestFramesOfEarlierReleaseAreKept(t *testing.T) {
 
 // The snapshot has frames that were acknowledged later, but not their seal.
 func TestSnapshotFromMiddleOfSyncIsRefused(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter, lagging := s.others[0], s.others[1]
 		s.separate(lagging, s.nodes...)
@@ -84,6 +88,7 @@ func TestSnapshotFromMiddleOfSyncIsRefused(t *testing.T) {
 }
 
 func TestVoterWithErrantStorageAndHigherPromiseRejoins(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		errant := s.others[0]
 		directory := errant.process.directory
@@ -103,6 +108,7 @@ func TestVoterWithErrantStorageAndHigherPromiseRejoins(t *testing.T) {
 
 // Damage makes the log start after its errant frames, where no other log can be compared with it.
 func TestDamageHidesNoErrantFramesFromElection(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		errant := s.others[0]
 		s.waitUntilIdle(s.primary)
@@ -125,6 +131,7 @@ func TestDamageHidesNoErrantFramesFromElection(t *testing.T) {
 
 // A start that finds damage in applied frames sets HasUnverifiedBase. The two running voters are a majority, and have every frame.
 func TestVoterWithDamagedAppliedFramesIsElectedBesideLaggingOne(t *testing.T) {
+	t.Parallel()
 	newScript := func(isDamaged bool) func(*scenario) {
 		return func(s *scenario) {
 			source, lagging := s.others[0], s.others[1]

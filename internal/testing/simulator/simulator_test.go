@@ -35,12 +35,14 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	if totals := runSeeds(t, Run); totals["seeds"] >= defaultSeedCount && !*isSafetyOnly {
 		requireCoverage(t, totals)
 	}
 }
 
 func TestOperationSeeds(t *testing.T) {
+	t.Parallel()
 	totals := runSeeds(t, RunOperations)
 	if totals["seeds"] < defaultSeedCount || *isSafetyOnly {
 		return

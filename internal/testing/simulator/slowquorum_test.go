@@ -44,6 +44,7 @@ func (s *scenario) loseZoneOfPrimary() *node {
 }
 
 func TestQuorumWithSlowDiskElectsAndCommits(t *testing.T) {
+	t.Parallel()
 	for syncDelay, limit := range map[time.Duration]time.Duration{
 		400 * time.Millisecond: 5 * time.Second, 2 * time.Second: resumeTimeout, 6 * time.Second: 2 * time.Minute,
 	} {
@@ -72,6 +73,7 @@ func TestQuorumWithSlowDiskElectsAndCommits(t *testing.T) {
 }
 
 func TestWritesResumeWithSlowDiskOnEveryVoter(t *testing.T) {
+	t.Parallel()
 	runLongScenario(t, func(s *scenario) {
 		for _, n := range s.nodes {
 			n.syncDelay = 3 * time.Second
@@ -82,6 +84,7 @@ func TestWritesResumeWithSlowDiskOnEveryVoter(t *testing.T) {
 }
 
 func TestPrimaryStaysWhileEveryQuorumHasSlowDisk(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, id := range []string{"voter2", "voter5"} {
 			s.findNode(id).powerOffIndefinitely()
@@ -95,6 +98,7 @@ func TestPrimaryStaysWhileEveryQuorumHasSlowDisk(t *testing.T) {
 }
 
 func TestQuorumWithSlowLinksElectsAndCommits(t *testing.T) {
+	t.Parallel()
 	for latency, limit := range map[time.Duration]time.Duration{time.Second: resumeTimeout, 4 * time.Second: 2 * time.Minute} {
 		t.Run(latency.String(), func(t *testing.T) {
 			runLongScenario(t, func(s *scenario) {
@@ -108,6 +112,7 @@ func TestQuorumWithSlowLinksElectsAndCommits(t *testing.T) {
 
 // The primary reaches only a voter whose disk has hung, but the others reach each other.
 func TestHungDiskKeepsNoPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.others[0].diskStalledUntil = forever
 		s.runFor(100 * time.Millisecond)
@@ -118,6 +123,7 @@ func TestHungDiskKeepsNoPrimary(t *testing.T) {
 
 // Between the rare writes the other disks are idle, and so have no lag.
 func TestSlowPrimaryHandsOverToNoIdleSlowDisk(t *testing.T) {
+	t.Parallel()
 	runLongScenario(t, func(s *scenario) {
 		s.clients.isStopped = true
 		s.runFor(time.Second)
@@ -135,6 +141,7 @@ func TestSlowPrimaryHandsOverToNoIdleSlowDisk(t *testing.T) {
 }
 
 func TestPrimaryWithHungDiskHandsOverBesideUnhealthyVoters(t *testing.T) {
+	t.Parallel()
 	for unhealthyCount := range 4 {
 		t.Run(fmt.Sprint("unhealthy_count=", unhealthyCount), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {

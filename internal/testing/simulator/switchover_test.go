@@ -12,6 +12,7 @@ import (
 
 // The target stalls with the primary's request unread, until long after the switchover has failed.
 func TestFailedSwitchoverDeposesNoPrimaryLater(t *testing.T) {
+	t.Parallel()
 	const stallDuration = 10 * time.Second
 	for _, isPaused := range []bool{false, true} {
 		t.Run(fmt.Sprint("failover_paused=", isPaused), func(t *testing.T) {
@@ -42,6 +43,7 @@ func TestFailedSwitchoverDeposesNoPrimaryLater(t *testing.T) {
 
 // The target precedes the primary in the plan, so its epoch would be above the primary's next one.
 func TestCanceledSwitchoverOutranksEpochOfTarget(t *testing.T) {
+	t.Parallel()
 	const stallDuration = 10 * time.Second
 	runScenario(t, func(s *scenario) {
 		primary, target := s.others[len(s.others)-1], s.primary
@@ -64,6 +66,7 @@ func TestCanceledSwitchoverOutranksEpochOfTarget(t *testing.T) {
 
 // Under cross_zone the primary and one voter can commit, but cannot elect.
 func TestSwitchoverStaysOpenUntilItCanBeCanceled(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		kept := s.findVoterInOtherZone(s.primary)
 		stalled := removeNodes(s.others, kept)
@@ -93,6 +96,7 @@ func (s *scenario) startCampaign(candidate *node) {
 }
 
 func TestPrimaryThatIsNoLongerVoterHandsOver(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.store.updatePlan(func(plan *shard.Plan) {
 			peer := &plan.Peers[s.primary.index]

@@ -15,6 +15,7 @@ import (
 )
 
 func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*scenario){
 		"crash":      func(s *scenario) { s.primary.kill() },
 		"power_loss": func(s *scenario) { s.primary.powerOffIndefinitely() },
@@ -41,6 +42,7 @@ func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
 }
 
 func TestMoveUnderDeeperParentCompletes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		// The new parent is two distant hops further from the primary, so it
 		// receives every frame after its new child does.
@@ -55,6 +57,7 @@ func TestMoveUnderDeeperParentCompletes(t *testing.T) {
 }
 
 func TestMoveUnderLaggingParentKeepsOldStream(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		reader, relay := s.findNode("reader1"), s.findNode("relay2")
 		s.separate(relay, removeNodes(s.nodes, reader)...)
@@ -71,12 +74,14 @@ func TestMoveUnderLaggingParentKeepsOldStream(t *testing.T) {
 }
 
 func TestReparentingStallsNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{3, 5} {
 		runScenario(t, (*scenario).checkReparenting, func(c *config) { c.voterCount = voterCount })
 	}
 }
 
 func TestReplicaBeyondRetentionNeedsOneSnapshot(t *testing.T) {
+	t.Parallel()
 	// With three voters and min_ack_set_size=3, the voter cannot leave the ack set first.
 	for _, minAckSetSize := range []int{2, 3} {
 		runScenario(t, func(s *scenario) {
@@ -93,6 +98,7 @@ func TestReplicaBeyondRetentionNeedsOneSnapshot(t *testing.T) {
 }
 
 func TestFailoverRebuildsVoterThatItNeeds(t *testing.T) {
+	t.Parallel()
 	for name, promotableIndex := range map[string]int{"as_candidate": 0, "as_follower": 1} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -112,6 +118,7 @@ func TestFailoverRebuildsVoterThatItNeeds(t *testing.T) {
 }
 
 func TestErrantReplicaIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for _, role := range []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader} {
 		t.Run(string(role), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -132,6 +139,7 @@ func TestErrantReplicaIsRebuilt(t *testing.T) {
 }
 
 func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		s.separate(s.primary, s.others...)
 		s.separateFromStore(s.primary)
@@ -145,6 +153,7 @@ func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
 }
 
 func TestStandbyStreamHidesLossOfRelayParent(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		relay, reader := s.findNode("relay1"), s.findNode("reader1")
 		s.runFor(time.Second)
@@ -160,6 +169,7 @@ func TestStandbyStreamHidesLossOfRelayParent(t *testing.T) {
 }
 
 func TestReadersWaitForTheirStartingRelay(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		relay, reader := s.findNode("relay1"), s.findNode("reader1")
 		relay.kill()
@@ -175,6 +185,7 @@ func TestReadersWaitForTheirStartingRelay(t *testing.T) {
 }
 
 func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
+	t.Parallel()
 	for name, reachesOthers := range map[string]bool{"another_voter": true, "primary_as_last_resort": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -201,6 +212,7 @@ func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
 }
 
 func TestStalenessIgnoresWallClockOfPrimary(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, offset := range []time.Duration{time.Hour, -15 * time.Second, 0} {
 			s.primary.clockOffset = offset
@@ -214,6 +226,7 @@ func TestStalenessIgnoresWallClockOfPrimary(t *testing.T) {
 }
 
 func TestVoterBeyondRetentionWaitsOnceForUnreachableNodes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
@@ -228,6 +241,7 @@ func TestVoterBeyondRetentionWaitsOnceForUnreachableNodes(t *testing.T) {
 }
 
 func TestErrantReaderWithHigherEpochIsRebuilt(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		reader := s.findNode("reader1")
 		reader.kill()
@@ -239,6 +253,7 @@ func TestErrantReaderWithHigherEpochIsRebuilt(t *testing.T) {
 }
 
 func TestReaderCannotUseUpEpochs(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		state := s.primary.getStatus().Durable
 		for _, distance := range []gtid.Epoch{1000, 1} {
@@ -267,6 +282,7 @@ func (c *slowCursor) Next(limit gtid.Sequence, _ int) ([]frame.Frame, error) {
 }
 
 func TestRelayLeavesSlowParent(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		relay := s.findNode("relay1")
 		slowParent := s.findNode(relay.getStatus().Parent)
@@ -286,6 +302,7 @@ func TestRelayLeavesSlowParent(t *testing.T) {
 
 // The rule needs a member that the plan has made a reader again. Its relay's snapshot never arrives.
 func TestNeededVoterAwaitsNoSnapshotOfRelay(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		reader, relay, remote := s.findNode("reader1"), s.findNode("relay1"), s.findNode("voter3")
 		setRole := func(role shard.Role) {

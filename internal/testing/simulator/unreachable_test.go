@@ -8,6 +8,7 @@ import (
 )
 
 func TestBusyPrimaryHandsOverOnlyForWriterThatStaysCutOff(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		interval                     time.Duration
 		isWriter, isPaused, expected bool
@@ -35,6 +36,7 @@ func TestBusyPrimaryHandsOverOnlyForWriterThatStaysCutOff(t *testing.T) {
 }
 
 func TestReportsOfReadersHideNoReportOfWriter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		reachable := s.others[0]
 		for end := s.now + 10*time.Second; s.now < end; s.runFor(250 * time.Millisecond) {
