@@ -1,4 +1,4 @@
-// Package knownissuetest marks the tests of the README's known issues as expected failures.
+// Package knownissuetest marks the tests of docs/known-issues.md as expected failures.
 package knownissuetest
 
 import (

@@ -73,7 +73,6 @@ func TestQuorumWithSlowDiskElectsAndCommits(t *testing.T) {
 }
 
 func TestWritesResumeWithSlowDiskOnEveryVoter(t *testing.T) {
-	t.Parallel()
 	runLongScenario(t, func(s *scenario) {
 		for _, n := range s.nodes {
 			n.syncDelay = 3 * time.Second
@@ -123,7 +122,6 @@ func TestHungDiskKeepsNoPrimary(t *testing.T) {
 
 // Between the rare writes the other disks are idle, and so have no lag.
 func TestSlowPrimaryHandsOverToNoIdleSlowDisk(t *testing.T) {
-	t.Parallel()
 	runLongScenario(t, func(s *scenario) {
 		s.clients.isStopped = true
 		s.runFor(time.Second)
