@@ -39,7 +39,8 @@ type PaymentChange struct {
 	To     string `json:"to"`
 	Amount int64  `json:"amount"`
 	Memo   string `json:"memo"`
-	// Status is "ok", or the reason why no money moved, such as "insufficient".
+	// Status is "ok", or the reason why no money moved, such as "insufficient". A payment between
+	// shards is "sent" on the payer's, and then "credited" on the payee's or "refunded" on the payer's.
 	Status string `json:"status"`
 }
 

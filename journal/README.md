@@ -46,6 +46,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Time-ordered payment ids above storage](time-ordered-ids.md)
 - [The change feed](change-feed.md)
 - [A write carries its identity and its conditions](write-contract.md)
+- [Reconciling payments between shards](reconcile.md)
 
 ## Clients and the gateway
 
@@ -58,6 +59,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [One owner for how a request runs](serving-structure.md)
 - [Bounding a gateway's connections to a node](gateway-connections.md)
 - [Slot ownership as data](slot-map.md)
+- [Replies that wait for another shard](deferred-replies.md)
 
 ## Storage and backups
 
