@@ -41,7 +41,7 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 	if status.Writable {
 		status.Tolerance = view.GetTolerance()
 		status.RegionLoss = new(view.AssessRegionLoss(o.Time))
-		status.Warnings = listRisks(status)
+		status.Warnings = append(listRisks(status), listOutboxWarnings(view.Health[status.Primary].Status.Outbox)...)
 	}
 	if wait := view.Health[view.Record.Primary].Status.RegionWait; status.Writable && wait != "" {
 		status.Writable, status.Warnings = false, append([]string{"writes are refused: " + wait}, status.Warnings...)

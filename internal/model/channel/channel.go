@@ -25,7 +25,7 @@ type Position struct {
 	Hash   uint64 `json:"hash,string"`
 	// Total is the sum of the amounts that they move. Every total wraps at 2^64.
 	Total uint64 `json:"total,string"`
-	// Size is their encoded size in bytes. Only the source's is exact.
+	// Size is their encoded size in bytes, without Memo and Legs.
 	Size uint64 `json:"size"`
 }
 

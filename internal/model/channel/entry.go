@@ -75,12 +75,12 @@ func (e *Entry) GetMovedAmount() uint64 {
 	return uint64(e.Amount)
 }
 
-// Advance returns the position after entry, whose encoding is encoded. The hash leaves out Memo and Legs, as the source's journal does.
+// Advance returns the position after entry, whose encoding is encoded. It does not depend on Memo and Legs.
 func (p Position) Advance(entry *Entry, encoded []byte) Position {
 	var prefix [binary.MaxVarintLen64]byte
 	getFieldSize := func(field []byte) int { return len(field) + binary.PutUvarint(prefix[:], uint64(len(field))) }
 	hashed := encoded[:len(encoded)-getFieldSize(entry.Memo)-getFieldSize(entry.Legs)]
-	return Position{p.Number + 1, xxh3.HashSeed(hashed, p.Hash), p.Total + entry.GetMovedAmount(), p.Size + uint64(len(encoded))}
+	return Position{p.Number + 1, xxh3.HashSeed(hashed, p.Hash), p.Total + entry.GetMovedAmount(), p.Size + uint64(len(hashed))}
 }
 
 // Entries is the concatenated encodings of consecutive entries.

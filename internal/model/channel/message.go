@@ -71,11 +71,21 @@ type Rejections []Rejection
 
 // FindReason returns 0 unless the entry number is listed.
 func (s Rejections) FindReason(number uint64) Reason {
-	index, isFound := slices.BinarySearchFunc(s, number, func(r Rejection, number uint64) int { return cmp.Compare(r.Number, number) })
+	index, isFound := s.search(number)
 	if !isFound {
 		return 0
 	}
 	return s[index].Reason
+}
+
+// HasAnyIn reports whether some number in (after, last] is listed.
+func (s Rejections) HasAnyIn(after, last uint64) bool {
+	index, _ := s.search(after + 1)
+	return index < len(s) && s[index].Number <= last
+}
+
+func (s Rejections) search(number uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s, number, func(r Rejection, number uint64) int { return cmp.Compare(r.Number, number) })
 }
 
 // Batch is consecutive entries with their outcomes, from the journal of either end.
@@ -94,4 +104,11 @@ func (b Batch) SkipTo(number uint64) Batch {
 		b.Previous, b.Entries = b.Previous.Advance(entry, encoded), b.Entries[len(encoded):]
 	}
 	return b
+}
+
+// CutAfter returns b without its entries after number, and the position at which it then ends.
+func (b Batch) CutAfter(number uint64) (Batch, Position) {
+	rest := b.SkipTo(number)
+	b.Entries = b.Entries[:len(b.Entries)-len(rest.Entries)]
+	return b, rest.Previous
 }

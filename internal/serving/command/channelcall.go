@@ -22,8 +22,8 @@ type ChannelResult struct {
 	Entries []channel.Queued
 	// Held is the result of a survey.
 	Held channel.Held
-	// HasUnsettledLegs says that a settlement has stopped before a leg of a group.
-	HasUnsettledLegs bool
+	// NeedsMoreSteps says that a settlement has stopped before a refund or a leg of a group.
+	NeedsMoreSteps bool
 	// Finished lists the groups that the call has ended.
 	Finished []FinishedGroup
 	// Overdrafts lists the accounts that a restore has left below zero, and Unrecorded
@@ -49,7 +49,7 @@ const (
 func newChannelCall(name string, flags commandspec.Flags, run func(e *execution, result *ChannelResult) error) *Call {
 	spec := &definition{Spec: commandspec.Spec{Name: name, Flags: flags}}
 	spec.run = func(e *execution, call *Call) error {
-		if *call.channelResult = (ChannelResult{}); !e.transaction.FormatVersion().GetFeatures().HasChannels {
+		if *call.channelResult = (ChannelResult{}); call.IsWrite() && !e.transaction.FormatVersion().GetFeatures().HasChannels {
 			call.channelResult.Err = ErrChannelsUnsupported
 			return nil
 		}
@@ -74,24 +74,18 @@ func NewSurveyCall(shardCount int) *Call {
 			if err != nil {
 				return err
 			}
-			result.Heads = append(result.Heads, *head)
+			result.Heads = append(result.Heads, head.Outbound)
 		}
 		result.Held, err = readHeld(e.reader)
 		return err
 	})
 }
 
-// NewLoadCall returns a call that reads about maxSize bytes of the unsettled entries for destination after the number after.
-func NewLoadCall(destination int, after uint64, maxSize int) *Call {
-	return newChannelCall("cascade.load", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
-		head, err := e.getOutbound(destination)
-		if err != nil {
-			return err
-		}
-		result.Heads = []channel.Outbound{*head}
-		if after := max(after, head.Settled.Number); after < head.Sent.Number {
-			result.Entries, err = readEntries(e.reader, head.ID, after, head.Sent.Number, maxSize)
-		}
+// NewLoadCall returns a call that reads about maxSize bytes of the unsettled entries of the channel id after the number after.
+// It is for ExecuteRead on committed state, because it may read the disk for each entry.
+func NewLoadCall(id channel.ID, after uint64, maxSize int) *Call {
+	return newChannelCall("cascade.load", commandspec.FlagReadOnly, func(e *execution, result *ChannelResult) (err error) {
+		result.Entries, err = loadEntries(e.reader, id, after, maxSize)
 		return err
 	})
 }

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"math"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 )
 
 // Both ends of a channel keep a head. The source's lacks Sent, which is the position of its last
-// entry, so that a payment writes one element. With uvarint values:
+// chunk, so that a payment does not write it. With uvarint values:
 //
 //	channel:       source (2 bytes), destination (2 bytes)
 //	position:      number, hash, total, size
@@ -84,15 +83,11 @@ func readOutbound(reader Reader, id channel.ID) (channel.Outbound, error) {
 }
 
 func readSentPosition(reader Reader, head *channel.Outbound) error {
-	input := decoder{}
 	head.Sent = head.Settled
-	lower, upper := appendNumberedKey(nil, prefixEntry, head.ID, head.Settled.Number+1), appendNumberedKey(nil, prefixEntry, head.ID, math.MaxUint64)
-	err := reader.IterateElements(lower, upper, true, func(_, value []byte) bool {
-		input.remaining = value
-		head.Sent = input.readPosition()
+	return listChunks(reader, head.ID, head.Settled.Number, true, func(index chunkIndex) bool {
+		head.Sent, head.Journal = index.end, index.timeMs
 		return false
 	})
-	return cmp.Or(err, input.err)
 }
 
 func (e *execution) putInbound(head *channel.Inbound) {
@@ -155,6 +150,11 @@ func runChannels(e *execution, _ *Call) error {
 	state, err := ReadChannels(e.reader)
 	if err != nil {
 		return err
+	}
+	for index := range state.Outbound {
+		if head := &state.Outbound[index]; e.primary != nil && e.primary.outbound[head.Destination] != nil {
+			head.Sent = e.primary.outbound[head.Destination].Sent // The open frame has no chunks yet.
+		}
 	}
 	encoded, err := json.Marshal(state)
 	e.reply.WriteBulk(encoded)

@@ -22,7 +22,7 @@ const (
 
 	prefixOutbound     byte = 0x13
 	prefixInbound      byte = 0x14
-	prefixEntry        byte = 0x15
+	prefixChunk        byte = 0x15
 	prefixRejection    byte = 0x16
 	prefixHeld         byte = 0x17
 	prefixBlocked      byte = 0x18

@@ -3,13 +3,13 @@ package command
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/channel"
 )
 
 // The destination decides each entry once, in order, and keeps its rejections, because a source may ask again.
+// The source keeps those that it has refunded, for a replay.
 //
 //	rejection: prefixRejection, channel, number (8 bytes) -> reason (1 byte)
 
@@ -87,7 +87,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 		}
 		decided.Rejected = append(decided.Rejected, rejection)
 		head.Rejections, head.LastRejection = rejection.ExtendHash(head.Rejections), rejection.Number
-		e.putElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixRejection, head.ID, rejection.Number), []byte{byte(rejection.Reason)})
+		e.putRejection(head.ID, rejection)
 	}
 	if len(decided.Entries) > 0 {
 		head.Journal = e.putJournal(reservedInbound, head.ID, decided, head.Applied.Number, head.Journal)
@@ -107,15 +107,23 @@ func (e *execution) decideEntry(entry *channel.Entry) (channel.Reason, error) {
 	return channel.Reason(status), err
 }
 
-func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (channel.Receipt, error) {
-	receipt := channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, CreditedAt: e.getLatestGTID()}
-	if head.LastRejection <= header.Settled {
-		return receipt, nil
+func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (receipt channel.Receipt, err error) {
+	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, CreditedAt: e.getLatestGTID()}
+	if head.LastRejection > header.Settled {
+		receipt.Rejected, err = readRejections(e.reader, head.ID, header.Settled, head.LastRejection)
 	}
-	lower, upper := appendNumberedKey(nil, prefixRejection, head.ID, header.Settled+1), appendNumberedKey(nil, prefixRejection, head.ID, math.MaxUint64)
-	err := e.reader.IterateElements(lower, upper, false, func(key, value []byte) bool {
-		receipt.Rejected = append(receipt.Rejected, channel.Rejection{Number: binary.BigEndian.Uint64(key[1+channelIDSize:]), Reason: channel.Reason(value[0])})
+	return receipt, err
+}
+
+func (e *execution) putRejection(id channel.ID, rejection channel.Rejection) {
+	e.putElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixRejection, id, rejection.Number), []byte{byte(rejection.Reason)})
+}
+
+// readRejections returns those with numbers in (after, last].
+func readRejections(reader Reader, id channel.ID, after, last uint64) (rejections channel.Rejections, err error) {
+	err = reader.IterateElements(appendNumberedKey(nil, prefixRejection, id, after+1), appendNumberedKey(nil, prefixRejection, id, last+1), false, func(key, value []byte) bool {
+		rejections = append(rejections, channel.Rejection{Number: binary.BigEndian.Uint64(key[1+channelIDSize:]), Reason: channel.Reason(value[0])})
 		return true
 	})
-	return receipt, err
+	return rejections, err
 }

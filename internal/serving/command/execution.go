@@ -30,11 +30,12 @@ type execution struct {
 	entries   []channel.Queued
 	ticket    Ticket
 	hasTicket bool
-	// usedChannels lists the destinations whose cached heads the transaction may have changed.
-	usedChannels []int
+	// These undo the transaction's changes to the primary's channels.
+	savedEnds          []savedEnd
+	savedUnflushedSize int
 	// collector is set while an ATOMIC debits legs that it credits later.
-	collector                                *legCollector
-	entryChunk, journalBuffer, settledBuffer []byte
+	collector                 *legCollector
+	entryBlock, journalBuffer []byte
 
 	hasWritten   bool
 	isRestricted bool // See Call.RestrictToPayments.
@@ -57,7 +58,7 @@ func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.reader, e.reply, e.earlyTokens = reader, reply, e.earlyTokens[:0]
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
 	e.remainingMatchSteps, e.hasOversizedReply = maxMatchStepCount, false
-	e.entries, e.usedChannels, e.hasTicket = e.entries[:0], e.usedChannels[:0], false
+	e.entries, e.savedEnds, e.hasTicket = e.entries[:0], e.savedEnds[:0], false
 	if reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}

@@ -193,7 +193,7 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 // releaseLegs does nothing while the channel of a leg is stopped: a lost release may have used its next numbers.
 func (e *execution) releaseLegs(group uint64, progress *groupProgress) error {
 	legs, err := e.listLegs(group)
-	heads := make([]*channel.Outbound, len(legs))
+	heads := make([]*outboundEnd, len(legs))
 	for index := 0; index < len(legs) && err == nil; index++ {
 		if destination := e.primary.GetKeyOwner(legs[index].To); destination != e.primary.Shard {
 			if heads[index], err = e.getOutbound(destination); err == nil && heads[index].Stop != "" {

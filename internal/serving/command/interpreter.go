@@ -88,7 +88,7 @@ type Settings struct {
 	CheckSpace func() error
 	// GetSlots returns the owners of the slots. If it is nil or returns nil, Shard owns all.
 	GetSlots func() *hashslot.Map
-	// MaxBacklogSize is the size in bytes of unsettled entries at which a channel refuses payments. It defaults to DefaultMaxBacklogSize.
+	// MaxBacklogSize is the size in bytes of unsettled entries, without their memos, at which a channel refuses payments. It defaults to DefaultMaxBacklogSize.
 	MaxBacklogSize int
 }
 
@@ -104,7 +104,9 @@ type primaryState struct {
 	// occupiedKeyFilter has every bit of the stored filter; nil means not loaded.
 	occupiedKeyFilter *big.Int
 	// outbound caches the ends of the channels by destination.
-	outbound map[int]*channel.Outbound
+	outbound map[int]*outboundEnd
+	// unflushedSize is the result of GetUnflushedSize.
+	unflushedSize int
 	// These are the cursors of listNextElements.
 	blockedCursor, waitingCursor []byte
 }
@@ -114,7 +116,8 @@ func NewInterpreter(settings Settings) *Interpreter {
 	return &Interpreter{state: primaryState{Settings: settings}}
 }
 
-// Execute runs a prepared call as one transaction and appends its reply. A call
+// Execute runs a prepared call as one transaction and appends its reply. Its frame must end with FlushOutbox
+// if GetUnflushedSize is not 0. A call
 // may be executed again if its first execution was discarded. precomputation is
 // nil, or is of call and has been run.
 //
@@ -130,6 +133,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 		// Another primary may have written since the previous call.
 		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
 	}
+	e.savedUnflushedSize = i.state.unflushedSize
 	err := e.checkFence(call)
 	if err == nil {
 		err = e.runRequest(call)

@@ -1,14 +1,17 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
 )
 
-// Each end of a channel journals its decided entries, one record for each transaction. If a forced failover
+// Each end of a channel journals its entries: the source those of each frame, and the destination those of each delivery.
+// If a forced failover
 // has removed entries from one end, the other's journal has them. The records form a list, newest first.
 //
 //	value: kindJournal, 0, GTID, time in the previous batch's key, previous position,
@@ -54,36 +57,56 @@ func decodeJournal(encoded []byte) (batch channel.Batch, previousTimeMs int64, e
 	return batch, previousTimeMs, input.err
 }
 
+// readJournalBatch returns a copy of the batch that ends with the entry last, and the time in the key of the one before it.
+func readJournalBatch(reader Reader, kind byte, id channel.ID, last uint64, timeMs int64) (batch channel.Batch, previousTimeMs int64, err error) {
+	encoded, found, err := reader.Get(newJournalKey(kind, id, last, timeMs), nil)
+	if err == nil && (!found || len(encoded) == 0 || valueKind(encoded[0]) != kindJournal) {
+		err = fmt.Errorf("read entry number=%d of channel=%s: %w", last, id, ErrJournalExpired)
+	}
+	if err != nil {
+		return batch, 0, err
+	}
+	return decodeJournal(slices.Clone(encoded))
+}
+
 // ReadJournal returns one end's decided entries from number after+1 on, up to the batch that reaches
-// maxSize bytes. reader must show one state throughout. The source's entries have no memos.
+// maxSize bytes. reader must show one state throughout. The source's plain credits have no memos.
 func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, maxSize int) ([]channel.Batch, error) {
-	kind, last, timeMs, err := findJournalEnd(reader, id, isInbound)
-	var batches []channel.Batch
-	for size := 0; err == nil && last > after; {
-		encoded, found, getErr := reader.Get(newJournalKey(kind, id, last, timeMs), nil)
-		if getErr != nil {
-			return nil, getErr
+	if isInbound {
+		head, err := readInbound(reader, id)
+		if err != nil {
+			return nil, err
 		}
-		if !found || len(encoded) == 0 || valueKind(encoded[0]) != kindJournal {
-			return nil, fmt.Errorf("read entry number=%d of channel=%s: %w", last, id, ErrJournalExpired)
-		}
+		return walkJournal(reader, reservedInbound, id, head.Applied.Number, head.Journal, after, head.Applied.Number, maxSize)
+	}
+	head, err := readOutbound(reader, id)
+	if err := cmp.Or(err, readSentPosition(reader, &head)); err != nil || after >= head.Settled.Number {
+		return nil, err
+	}
+	batches, err := walkJournal(reader, reservedOutbound, id, head.Sent.Number, head.Journal, after, head.Settled.Number, maxSize)
+	for index := 0; index < len(batches) && err == nil && head.LastRefund > after; index++ {
+		_, end := batches[index].CutAfter(math.MaxUint64)
+		batches[index].Rejected, err = readRejections(reader, id, batches[index].Previous.Number, end.Number)
+	}
+	return batches, err
+}
+
+// walkJournal returns the first entries in (after, decided] of the journal whose newest batch ends with the entry last.
+func walkJournal(reader Reader, kind byte, id channel.ID, last uint64, timeMs int64, after, decided uint64, maxSize int) (batches []channel.Batch, err error) {
+	for size := 0; last > after; {
 		var batch channel.Batch
-		batch, timeMs, err = decodeJournal(slices.Clone(encoded))
-		last, batch = batch.Previous.Number, batch.SkipTo(after)
+		if batch, timeMs, err = readJournalBatch(reader, kind, id, last, timeMs); err != nil {
+			return nil, err
+		}
+		if last = batch.Previous.Number; last >= decided {
+			continue
+		}
+		batch, _ = batch.SkipTo(after).CutAfter(decided)
 		batches, size = append(batches, batch), size+len(batch.Entries)
 		for len(batches) > 1 && size-len(batches[0].Entries) >= maxSize {
 			size, batches = size-len(batches[0].Entries), batches[1:]
 		}
 	}
 	slices.Reverse(batches)
-	return batches, err
-}
-
-func findJournalEnd(reader Reader, id channel.ID, isInbound bool) (kind byte, last uint64, timeMs int64, err error) {
-	if isInbound {
-		head, err := readInbound(reader, id)
-		return reservedInbound, head.Applied.Number, head.Journal, err
-	}
-	head, err := readOutbound(reader, id)
-	return reservedOutbound, head.Settled.Number, head.Journal, err
+	return batches, nil
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -10,13 +11,24 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 )
 
-// A shard's outbox holds the entries of its channels until they are settled. An entry
-// has all that the payment needs, so the expiry or deletion of its record changes nothing.
-//
-//	entry: prefixEntry, channel, number (8 bytes) -> the position after it, channel.Entry
+// DefaultMaxBacklogSize is the default of Settings.MaxBacklogSize: about 300,000 payments with keys of usual sizes.
+const DefaultMaxBacklogSize = 32 << 20
 
-// DefaultMaxBacklogSize is the default of Settings.MaxBacklogSize: about 300,000 payments with 100-byte memos.
-const DefaultMaxBacklogSize = 64 << 20
+// outboundEnd is a primary's cache of its end of a channel, with the entries of the open frame (chunk.go).
+type outboundEnd struct {
+	channel.Outbound
+	unflushed channel.Batch
+	// sequences, lastSequence and hasLegs describe unflushed, as in a chunkIndex.
+	sequences    []byte
+	lastSequence gtid.Sequence
+	hasLegs      bool
+}
+
+// savedEnd is an end as a transaction has found it.
+type savedEnd struct {
+	end   *outboundEnd
+	saved outboundEnd
+}
 
 // ChannelError is the error of a payment for a channel that accepts none at present. Nothing
 // is stored for it: a forced failover may have lost an earlier attempt that has been credited.
@@ -53,26 +65,26 @@ func (s *Settings) GetSlotOwner(slot int) int {
 }
 
 // getOutbound returns the cached end of the channel to destination, which the transaction may change.
-func (e *execution) getOutbound(destination int) (*channel.Outbound, error) {
-	e.usedChannels = append(e.usedChannels, destination)
-	if head := e.primary.outbound[destination]; head != nil {
-		return head, nil
+func (e *execution) getOutbound(destination int) (*outboundEnd, error) {
+	end := e.primary.outbound[destination]
+	if end == nil {
+		head, err := readOutbound(e.reader, channel.ID{Source: e.primary.Shard, Destination: destination})
+		if err == nil {
+			err = readSentPosition(e.reader, &head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if head.Stop == "" && !head.IsConfirmedIn(e.getHistory()) {
+			head.Stop = channel.StopUnconfirmed
+		}
+		if end = (&outboundEnd{Outbound: head}); e.primary.outbound == nil {
+			e.primary.outbound = map[int]*outboundEnd{}
+		}
+		e.primary.outbound[destination] = end
 	}
-	head, err := readOutbound(e.reader, channel.ID{Source: e.primary.Shard, Destination: destination})
-	if err == nil {
-		err = readSentPosition(e.reader, &head)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if head.Stop == "" && !head.IsConfirmedIn(e.getHistory()) {
-		head.Stop = channel.StopUnconfirmed
-	}
-	if e.primary.outbound == nil {
-		e.primary.outbound = map[int]*channel.Outbound{}
-	}
-	e.primary.outbound[destination] = &head
-	return &head, nil
+	e.savedEnds = append(e.savedEnds, savedEnd{end, *end})
+	return end, nil
 }
 
 // getHistory returns a history that reaches the transaction's epoch, although storage may not have applied its first frame.
@@ -87,7 +99,7 @@ func (e *execution) getHistory() (history gtid.Set) {
 }
 
 // getOpenChannel is getOutbound for a new payment.
-func (e *execution) getOpenChannel(destination int) (*channel.Outbound, error) {
+func (e *execution) getOpenChannel(destination int) (*outboundEnd, error) {
 	head, err := e.getOutbound(destination)
 	if err == nil && (head.Stop != "" || head.Sent.Size-head.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize))) {
 		return nil, &ChannelError{head.ID, head.Stop, head.Sent.Number - head.Settled.Number}
@@ -97,51 +109,34 @@ func (e *execution) getOpenChannel(destination int) (*channel.Outbound, error) {
 
 // discardChannelChanges follows the rollback of a transaction.
 func (e *execution) discardChannelChanges() {
-	for _, destination := range e.usedChannels {
-		delete(e.primary.outbound, destination)
+	for _, used := range slices.Backward(e.savedEnds) {
+		*used.end = used.saved
 	}
-	e.usedChannels, e.entries, e.hasTicket = e.usedChannels[:0], e.entries[:0], false
+	e.savedEnds, e.entries, e.hasTicket, e.primary.unflushedSize = e.savedEnds[:0], e.entries[:0], false, e.savedUnflushedSize
 }
 
-// appendEntry adds entry to the channel of head, and returns its route.
-func (e *execution) appendEntry(head *channel.Outbound, entry *channel.Entry) paymentRoute {
-	const chunkSize, maxOverhead = 32 << 10, 64
-	// The entries outlive the transaction, and share chunks to spare it an allocation.
-	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Memo) + len(entry.Legs) + maxOverhead; cap(e.entryChunk) < size {
-		e.entryChunk = make([]byte, 0, max(size, chunkSize))
+// appendEntry adds entry to the channel of end, and returns its route.
+func (e *execution) appendEntry(end *outboundEnd, entry *channel.Entry) paymentRoute {
+	const blockSize, maxEntryOverhead, maxChunkOverhead = 32 << 10, 64, 384
+	// The entries outlive the transaction, and share blocks of memory to spare it an allocation.
+	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Memo) + len(entry.Legs) + maxEntryOverhead; cap(e.entryBlock) < size {
+		e.entryBlock = make([]byte, 0, max(size, blockSize))
 	}
-	encoded := entry.Append(e.entryChunk)
-	e.entryChunk = encoded[len(encoded):]
-	head.Sent = head.Sent.Advance(entry, encoded)
-	e.entries = append(e.entries, channel.Queued{Destination: head.Destination, Position: head.Sent, Encoded: slices.Clip(encoded)})
-	e.putElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixEntry, head.ID, head.Sent.Number), append(appendPosition(e.writeBuffer[:0], head.Sent), encoded...))
-	return paymentRoute{head.ID, head.Sent.Number}
-}
-
-// readEntries returns copies of the entries in (after, last], up to the one that reaches maxSize bytes.
-func readEntries(reader Reader, id channel.ID, after, last uint64, maxSize int) (entries []channel.Queued, err error) {
-	var chunk []byte
-	input, size := decoder{}, 0
-	err = reader.IterateElements(appendNumberedKey(nil, prefixEntry, id, after+1), appendNumberedKey(nil, prefixEntry, id, last+1), false, func(_, value []byte) bool {
-		input.remaining = value
-		position := input.readPosition()
-		if cap(chunk) < len(value) {
-			chunk = make([]byte, 0, min(maxSize, len(value)*int(last-after-uint64(len(entries))))+len(value))
-		}
-		chunk = append(chunk, input.remaining...)
-		entries = append(entries, channel.Queued{Destination: id.Destination, Position: position, Encoded: slices.Clip(chunk)})
-		chunk, size = chunk[len(chunk):], size+len(chunk)
-		return size < maxSize && input.err == nil
-	})
-	return entries, cmp.Or(err, input.err)
-}
-
-// deleteSettledEntries follows a move of head.Settled from previous. It deletes rarely, because each range deletion slows storage's reads.
-func (e *execution) deleteSettledEntries(head *channel.Outbound, previous channel.Position) {
-	const countStep, sizeStep = 1 << 12, 4 << 20
-	if head.Settled.Number/countStep != previous.Number/countStep || head.Settled.Size/sizeStep != previous.Size/sizeStep {
-		e.transaction.DeleteElementRange(
-			appendNumberedKey(nil, prefixEntry, head.ID, previous.Number/countStep*countStep),
-			appendNumberedKey(nil, prefixEntry, head.ID, head.Settled.Number+1))
+	encoded := entry.Append(e.entryBlock)
+	e.entryBlock = encoded[len(encoded):]
+	if len(end.unflushed.Entries) == 0 {
+		end.unflushed.Previous = end.Sent
+		e.primary.unflushedSize += maxChunkOverhead
 	}
+	end.Sent = end.Sent.Advance(entry, encoded)
+	e.entries = append(e.entries, channel.Queued{Destination: end.Destination, Position: end.Sent, Encoded: slices.Clip(encoded)})
+	stored, previousSize := *entry, len(end.unflushed.Entries)
+	if entry.Kind == channel.KindCredit {
+		stored.Memo = nil
+	}
+	end.unflushed.Entries, end.hasLegs = stored.Append(end.unflushed.Entries), end.hasLegs || entry.Kind != channel.KindCredit
+	end.sequences, end.lastSequence = appendUvarints(end.sequences, uint64(e.gtid.Sequence-end.lastSequence)), e.gtid.Sequence
+	e.primary.unflushedSize += len(end.unflushed.Entries) - previousSize + binary.MaxVarintLen64
+	e.hasWritten = true
+	return paymentRoute{end.ID, end.Sent.Number}
 }

@@ -61,8 +61,8 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			}
 		}
 		// Without a head, ReadChannels would not list the entries.
-		e.putOutbound(head)
-		result.Heads = []channel.Outbound{*head}
+		e.putOutbound(&head.Outbound)
+		result.Heads = []channel.Outbound{head.Outbound}
 		return nil
 	})
 	call.mayWriteAnyKey = true

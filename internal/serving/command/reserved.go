@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"example.com/cascade/internal/model/channel"
@@ -45,11 +46,13 @@ func newReservedKey(kind byte, route paymentRoute, suffix []byte) []byte {
 
 // putStep records the refund or the local credit of entry. That record lasts at least as long as the payment's own.
 func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry, status paymentStatus) error {
+	memo, memoErr := readMemo(e.reader, entry.Key)
 	payment, err := e.readValue(entry.Key)
-	if err != nil {
+	if err := cmp.Or(memoErr, err); err != nil {
 		return err
 	}
-	terms := paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}
+	terms := paymentTerms{entry.Amount, entry.From, entry.To, memo}
+	e.reservedSize += len(memo)
 	e.putRecord(newReservedKey(kind, route, entry.Key), e.newPaymentRecord(terms.append(nil, entry.Key), status), payment.encoding == kindTimedPayment)
 	return nil
 }

@@ -6,10 +6,12 @@ import (
 	"example.com/cascade/internal/model/channel"
 )
 
-// One settlement applies the outcomes of about maxSettledSize bytes of entries, and of at most maxSettledLegCount legs.
+// One settlement passes up to maxSettledChunkCount chunks. It acts on up to maxSettledStepCount
+// rejections and legs, each of which may read the disk, and writes about maxSettledSize bytes for them.
 const (
-	maxSettledSize     = 256 << 10
-	maxSettledLegCount = 16
+	maxSettledChunkCount = 1024
+	maxSettledStepCount  = 32
+	maxSettledSize       = 256 << 10
 )
 
 // NewSettlementCall returns the call that applies receipt on its source: it refunds the rejected entries, or stops the
@@ -20,11 +22,13 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 		if err != nil {
 			return err
 		}
+		// Entries that a restore has just added have no chunk yet, so the next receipt has to do.
+		isEarly := len(head.unflushed.Entries) > 0 && receipt.Applied.Number > head.unflushed.Previous.Number
 		// Only the present epoch's delivery has fenced the earlier primaries.
-		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" {
-			err = e.settleReceipt(head, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
+		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" && !isEarly {
+			err = e.settleReceipt(&head.Outbound, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
 		}
-		result.Heads = append(result.Heads, *head)
+		result.Heads = append(result.Heads, head.Outbound)
 		return err
 	})
 	call.mayWriteAnyKey = hasLegs || len(receipt.Rejected) > 0
@@ -63,11 +67,10 @@ func (e *execution) compareEnds(head *channel.Outbound, receipt *channel.Receipt
 	case applied > head.Sent.Number:
 		return channel.StopLostDebits, nil
 	case applied > head.Settled.Number:
-		encoded, _, err := e.reader.GetElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixEntry, head.ID, applied), e.readBuffer[:0])
-		if err != nil {
+		var err error
+		if expected, err = e.findPosition(head.ID, applied); err != nil {
 			return "", err
 		}
-		expected = (&decoder{remaining: encoded}).readPosition()
 	}
 	rejectionHash := head.Rejections
 	for _, rejection := range receipt.Rejected {
@@ -88,52 +91,86 @@ func isRejectionReason(reason channel.Reason) bool {
 	return paymentStatus(reason) >= paymentUnknownTo && paymentStatus(reason) <= paymentNotInteger
 }
 
+// findPosition returns the position after an unsettled entry.
+func (e *execution) findPosition(id channel.ID, number uint64) (channel.Position, error) {
+	var chunk chunkIndex
+	err := listChunks(e.reader, id, number-1, false, func(index chunkIndex) bool {
+		chunk = index
+		return false
+	})
+	if err != nil || chunk.end.Number <= number {
+		return chunk.end, err
+	}
+	rest, err := readChunk(e.reader, id, chunk, number)
+	return rest.Previous, err
+}
+
+// settleEntries reads only the chunks in which something is to be done.
 func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Receipt, mayWriteKeys bool, result *ChannelResult) error {
-	if receipt.Applied.Number == head.Settled.Number {
+	previous, applied := head.Settled.Number, receipt.Applied.Number
+	if applied == previous {
 		return nil
 	}
-	entries, err := readEntries(e.reader, head.ID, head.Settled.Number, receipt.Applied.Number, maxSettledSize)
+	var chunks []chunkIndex
+	err := listChunks(e.reader, head.ID, previous, false, func(index chunkIndex) bool {
+		chunks = append(chunks, index)
+		return index.end.Number < applied && len(chunks) < maxSettledChunkCount
+	})
+	head.CreditedAt = receipt.CreditedAt
+	remainingStepCount := 0
+	if mayWriteKeys {
+		remainingStepCount = maxSettledStepCount
+	}
+	for index := 0; index < len(chunks) && err == nil && !result.NeedsMoreSteps; index++ {
+		switch chunk := chunks[index]; {
+		case chunk.hasLegs || receipt.Rejected.HasAnyIn(head.Settled.Number, chunk.end.Number):
+			err = e.settleChunk(head, chunk, receipt, &remainingStepCount, result)
+		case chunk.end.Number <= applied:
+			head.Settled = chunk.end
+		default:
+			head.Settled = receipt.Applied
+		}
+	}
+	// Each range deletion slows storage's reads, so it is rare.
+	const deletionStep = 1 << 12
+	if first := previous / deletionStep * deletionStep; head.Settled.Number >= first+deletionStep {
+		e.transaction.DeleteElementRange(appendNumberedKey(nil, prefixChunk, head.ID, first), appendNumberedKey(nil, prefixChunk, head.ID, head.Settled.Number+1))
+	}
+	return err
+}
+
+func (e *execution) settleChunk(head *channel.Outbound, chunk chunkIndex, receipt *channel.Receipt, remainingStepCount *int, result *ChannelResult) error {
+	batch, err := readChunk(e.reader, head.ID, chunk, head.Settled.Number)
+	if err == nil && batch.Previous != head.Settled {
+		err = fmt.Errorf("settle number=%d of channel=%s: %w", head.Settled.Number+1, head.ID, errMalformedRecord)
+	}
 	if err != nil {
 		return err
 	}
-	head.CreditedAt = receipt.CreditedAt
-	settled, legCount := channel.Batch{Previous: head.Settled, Entries: e.settledBuffer[:0]}, 0
-	for _, queued := range entries {
-		var entry channel.Entry
-		if entry.Decode(queued.Encoded) == 0 || queued.Position.Number != head.Settled.Number+1 {
-			return fmt.Errorf("settle number=%d of channel=%s: %w", head.Settled.Number+1, head.ID, errMalformedRecord)
-		}
-		if entry.Kind != channel.KindCredit {
-			if legCount++; !mayWriteKeys || legCount > maxSettledLegCount || e.reservedSize > maxSettledSize {
-				result.HasUnsettledLegs = true
-				break
+	batch, _ = batch.CutAfter(receipt.Applied.Number)
+	for entry, encoded := range batch.Entries.List() {
+		rejection := channel.Rejection{Number: head.Settled.Number + 1, Reason: receipt.Rejected.FindReason(head.Settled.Number + 1)}
+		if entry.Kind != channel.KindCredit || rejection.Reason != 0 {
+			if *remainingStepCount--; *remainingStepCount < 0 || e.reservedSize > maxSettledSize {
+				result.NeedsMoreSteps = true
+				return nil
+			}
+			if err := e.settleEntry(head, entry, rejection, result); err != nil {
+				return err
 			}
 		}
-		rejection := channel.Rejection{Number: queued.Position.Number, Reason: receipt.Rejected.FindReason(queued.Position.Number)}
-		if err := e.settleEntry(head, &entry, rejection, result); err != nil {
-			return err
-		}
-		if rejection.Reason != 0 {
+		if head.Settled = head.Settled.Advance(entry, encoded); rejection.Reason != 0 {
 			head.Rejections, head.LastRefund = rejection.ExtendHash(head.Rejections), rejection.Number
-			settled.Rejected = append(settled.Rejected, rejection)
+			e.putRejection(head.ID, rejection)
 		}
-		entry.Memo, entry.Legs = nil, nil
-		head.Settled, settled.Entries = queued.Position, entry.Append(settled.Entries)
-	}
-	if e.settledBuffer = settled.Entries; len(settled.Entries) > 0 {
-		head.Journal = e.putJournal(reservedOutbound, head.ID, settled, head.Settled.Number, head.Journal)
-		e.deleteSettledEntries(head, settled.Previous)
 	}
 	return nil
 }
 
 func (e *execution) settleEntry(head *channel.Outbound, entry *channel.Entry, rejection channel.Rejection, result *ChannelResult) error {
 	route := paymentRoute{head.ID, rejection.Number}
-	switch {
-	case entry.Kind != channel.KindCredit:
+	if entry.Kind != channel.KindCredit {
 		return e.settleLeg(route, entry, paymentStatus(rejection.Reason), head.CreditedAt, result)
-	case rejection.Reason == 0:
-		return nil
 	}
 	head.RefundedTotal += uint64(entry.Amount)
 	return e.refundPayment(route, entry, paymentStatus(rejection.Reason))

@@ -187,7 +187,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 		err = diskFullError{spaceErr}
 	} else if hasWrites && group.burst < group.Stream.firstWritableBurst.Load() {
 		err = errFollowsRejection
-	} else if size := p.getPayloadSize(precomputation); size >= p.limits.payloadSize {
+	} else if size := p.getPayloadSize(precomputation) + p.interpreter.GetUnflushedSize(); size >= p.limits.payloadSize {
 		err = limitError{fmt.Errorf("its frame would have size=%d, and may have less than %d bytes", size, p.limits.payloadSize)}
 	}
 	if err != nil {

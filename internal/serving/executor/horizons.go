@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
 )
 
 type horizonRequest struct {
@@ -69,11 +70,16 @@ func (p *pipeline) proposeHorizons() {
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
-	current := p.overlay.active.horizons
-	if sequence := min(requested.Sequence, requested.archived); sequence > current.Sequence && sequence <= p.last {
+	// An unsettled payment keeps its record and its entry.
+	unsettled, err := command.FindOldestUnsettled(&layeredReader{[]*layer{p.overlay.active, p.overlay.retiring}, p.engine})
+	if err != nil {
+		return // The next request tries again.
+	}
+	current, expirable := p.overlay.active.horizons, min(requested.archived, unsettled-1)
+	if sequence := min(requested.Sequence, expirable); sequence > current.Sequence && sequence <= p.last {
 		p.transaction.AdvanceHorizon(sequence)
 	}
-	horizon := p.overlay.timedRecords.limitHorizon(requested.Time, requested.archived)
+	horizon := p.overlay.timedRecords.limitHorizon(requested.Time, expirable)
 	if horizon > current.Time {
 		p.transaction.AdvanceTimeHorizon(horizon)
 	}

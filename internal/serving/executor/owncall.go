@@ -8,6 +8,8 @@ import (
 	"math"
 
 	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -18,8 +20,13 @@ var ownBudget = memorybudget.NewBudget(math.MaxInt / 4)
 func NewOwnStream() *Stream { return &Stream{KnowsPeer: func(string) bool { return false }} }
 
 // SubmitCall queues a call that no client has sent. onComplete gets nil once it has committed. It may be
-// called before SubmitCall returns, and must not block. SubmitCall waits only if many keys are being read from the disk.
+// called before SubmitCall returns, and must not block. SubmitCall waits only if many keys are being read from the disk,
+// or for a read, which it runs at once on committed state.
 func (e *Executor) SubmitCall(stream *Stream, call *command.Call, onComplete func(error)) {
+	if !call.IsWrite() {
+		onComplete(e.engine.View(func(view storage.Reader) error { return command.ExecuteRead(call, view, new(resp.Writer)) }))
+		return
+	}
 	group := &Group{Stream: stream}
 	group.Memory.Account = ownBudget.NewAccount()
 	group.OnComplete = func() {

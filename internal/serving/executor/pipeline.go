@@ -278,6 +278,7 @@ func (p *pipeline) sealOpenBatch() {
 // seal proposes the open batch's frame, or requests its confirmation.
 func (p *pipeline) seal() {
 	var err error
+	p.flushOutbox()
 	p.open.last, p.open.payloadSize = p.last, p.transaction.Size()
 	if p.open.hasFrame() {
 		err = p.replicator.Propose(p.epoch, p.open.first, p.transaction.Count(), p.transaction.Bytes())

@@ -59,3 +59,15 @@ func (p *pipeline) sealSystemTransaction() {
 	p.open.first = p.last
 	p.seal()
 }
+
+// flushOutbox ends the open frame with the entries that its transactions have added to channels.
+func (p *pipeline) flushOutbox() {
+	if p.interpreter.GetUnflushedSize() == 0 {
+		return
+	}
+	p.last++
+	p.transaction.id = gtid.GTID{Epoch: p.epoch, Sequence: p.last}
+	p.interpreter.FlushOutbox(p.transaction)
+	p.overlay.add(p.last, p.transaction.Pending())
+	p.transaction.EndTransaction()
+}

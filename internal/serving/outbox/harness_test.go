@@ -90,7 +90,9 @@ func (s *testShard) commit(call *command.Call) *command.ChannelResult {
 	if err := s.store.ExecuteCall(call); err != nil {
 		s.cluster.Fatal(err)
 	}
-	s.dispatcher.HandleEntries(s.store.GetInterpreter().GetEntries())
+	if call.IsWrite() {
+		s.dispatcher.HandleEntries(s.store.GetInterpreter().GetEntries())
+	}
 	return call.GetChannelResult()
 }
 

@@ -109,14 +109,14 @@ func TestDeclineWaitsForItsRefund(t *testing.T) {
 }
 
 func TestBacklogIsBoundedAndDrainsFromStorage(t *testing.T) {
-	const backlogSize, memoSize = 6 << 20, 10_000
+	const backlogSize, memoSize = 100_000, 2000
 	c := newCluster(t)
 	c.maxBacklogSize = backlogSize
 	c.failOver(0)
 	c.isLost = dropTo(1)
 	count, memo := int64(0), strings.Repeat("m", memoSize)
 	for ; c.send(fmt.Sprintf("TRANSFER {0}p%d {0}a {1}a 1 MINBALANCE -9999 MEMO %s", count, memo)) == "*2 pending @0"; count++ {
-		if count > backlogSize/memoSize {
+		if count > backlogSize/10 {
 			t.Fatalf("the channel has taken count=%d payments", count)
 		}
 	}
@@ -128,9 +128,17 @@ func TestBacklogIsBoundedAndDrainsFromStorage(t *testing.T) {
 	if c.now > 10*time.Second {
 		t.Fatalf("payments to a stuck channel have waited until now=%v", c.now)
 	}
+	c.failOver(0)
 	c.isLost = nil
 	c.run(5 * time.Second)
 	c.expectBalances(99-count, 100, 100+count, 101)
+	for _, batch := range c.readJournal(1, channel.ID{Destination: 1}, 0) {
+		for entry := range batch.Entries.List() {
+			if string(entry.Memo) != memo {
+				t.Fatalf("key=%s has arrived with memo_size=%d", entry.Key, len(entry.Memo))
+			}
+		}
+	}
 	if outbound, _ := c.readEnds(1); outbound.Settled.Number != uint64(count) || len(c.shards[0].store.Elements) > int(count)/2 {
 		t.Fatalf("outbound=%+v with element_count=%d, expected that count=%d entries are settled, and most deleted", outbound, len(c.shards[0].store.Elements), count)
 	}

@@ -13,7 +13,7 @@ const (
 	maxFlightCount  = 32
 	maxDeliverySize = 128 << 10
 	// maxQueueSize bounds a channel's entries in memory. Later ones are loaded from the outbox, loadSize bytes at a time.
-	maxQueueSize = 2 << 20
+	maxQueueSize = 8 << 20
 	loadSize     = 256 << 10
 	// receiptTimeout is how long a channel waits for any receipt before it delivers again.
 	receiptTimeout = 2 * time.Second
@@ -39,10 +39,12 @@ type sender struct {
 	// delivered ends the entries that the destination has decided, and queue continues it without a gap.
 	delivered channel.Position
 	queue     []channel.Queued
+	queueSize int
 	// sentCount entries of queue are in flights.
 	sentCount int
 	flights   []flight
 	isLoading bool
+	loadAt    time.Duration
 	// waitingSince is when delivered last advanced, or fell behind last.
 	waitingSince time.Duration
 
@@ -60,7 +62,8 @@ type sender struct {
 	// verified is a receipt whose entries up to verifiedNumber are known to be this channel's.
 	verified       channel.Receipt
 	verifiedNumber uint64
-	waits          []wait
+	// waits is in order of number.
+	waits []wait
 }
 
 // flight is an unanswered delivery that ends with the entry last.
@@ -73,8 +76,6 @@ func (s *sender) getPosition(count int) channel.Position {
 	}
 	return s.queue[count-1].Position
 }
-
-func (s *sender) getQueueSize() uint64 { return s.getPosition(len(s.queue)).Size - s.delivered.Size }
 
 func (s *sender) getDelay() time.Duration {
 	if s.last == s.delivered.Number {
@@ -94,8 +95,8 @@ func (s *sender) enqueue(entry channel.Queued) {
 	if s.raiseLast(entry.Position.Number); entry.GetKind() != channel.KindCredit {
 		s.lastLeg = max(s.lastLeg, entry.Position.Number)
 	}
-	if s.hasHead && entry.Position.Number == s.getPosition(len(s.queue)).Number+1 && s.getQueueSize() < maxQueueSize {
-		s.queue = append(s.queue, entry)
+	if s.hasHead && entry.Position.Number == s.getPosition(len(s.queue)).Number+1 && s.queueSize < maxQueueSize {
+		s.queue, s.queueSize = append(s.queue, entry), s.queueSize+len(entry.Encoded)
 	}
 }
 
@@ -114,6 +115,9 @@ func (s *sender) updateHead(head channel.Outbound) {
 
 func (s *sender) advanceDelivered(position channel.Position) {
 	count := int(min(position.Number-s.delivered.Number, uint64(len(s.queue))))
+	for _, entry := range s.queue[:count] {
+		s.queueSize -= len(entry.Encoded)
+	}
 	clear(s.queue[:count])
 	s.delivered, s.queue, s.sentCount, s.waitingSince = position, s.queue[count:], max(s.sentCount-count, 0), s.dispatcher.now
 }
@@ -151,19 +155,18 @@ func (s *sender) advance() {
 	if len(s.flights) == 0 && now >= s.probeAt && !s.isSettling {
 		s.send(0)
 	}
-	if s.head.Stop == "" && !s.isLoading && s.getPosition(len(s.queue)).Number < s.last && s.getQueueSize() < maxQueueSize/2 {
+	if s.head.Stop == "" && !s.isLoading && now >= s.loadAt && s.getPosition(len(s.queue)).Number < s.last && s.queueSize < maxQueueSize/2 {
 		s.load()
 	}
 }
 
 // send delivers up to maxCount entries after those in flight.
 func (s *sender) send(maxCount int) {
-	d, previous, count := s.dispatcher, s.getPosition(s.sentCount), 0
-	for count < maxCount && s.getPosition(s.sentCount+count).Size-previous.Size < maxDeliverySize {
-		count++
+	d, previous, count, size := s.dispatcher, s.getPosition(s.sentCount), 0, 0
+	for ; count < maxCount && size < maxDeliverySize; count++ {
+		size += len(s.queue[s.sentCount+count].Encoded)
 	}
-	end := s.getPosition(s.sentCount + count)
-	entries := make(channel.Entries, 0, end.Size-previous.Size)
+	end, entries := s.getPosition(s.sentCount+count), make(channel.Entries, 0, size)
 	for _, entry := range s.queue[s.sentCount : s.sentCount+count] {
 		entries = append(entries, entry.Encoded...)
 	}
@@ -181,14 +184,15 @@ func (s *sender) send(maxCount int) {
 
 func (s *sender) load() {
 	s.isLoading = true
-	s.dispatcher.execute(command.NewLoadCall(s.id.Destination, s.getPosition(len(s.queue)).Number, loadSize), func(result *command.ChannelResult) {
-		if s.isLoading = false; result == nil {
-			s.retryAt = max(s.retryAt, s.dispatcher.now+TickInterval)
-			return
+	end := s.getPosition(len(s.queue)).Number
+	s.dispatcher.execute(command.NewLoadCall(s.id, end, loadSize), func(result *command.ChannelResult) {
+		if s.isLoading = false; result != nil {
+			for _, entry := range result.Entries {
+				s.enqueue(entry)
+			}
 		}
-		s.updateHead(result.Heads[0])
-		for _, entry := range result.Entries {
-			s.enqueue(entry)
+		if s.getPosition(len(s.queue)).Number == end { // Storage may not have applied them yet.
+			s.loadAt = s.dispatcher.now + TickInterval
 		}
 		s.advance()
 	})
@@ -212,7 +216,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	}
 	if s.verified, s.verifiedNumber = receipt, receipt.Applied.Number; !isKnown {
 		// Only a settlement can tell whether the destination is merely ahead of the queue.
-		s.delivered, s.queue, s.verifiedNumber = s.head.Settled, nil, 0
+		s.delivered, s.queue, s.queueSize, s.verifiedNumber = s.head.Settled, nil, 0, 0
 	}
 	if isKnown && receipt.Applied.Number >= last {
 		s.failureCount = 0
@@ -242,10 +246,10 @@ func (s *sender) settle() {
 		if settled := min(head.Settled.Number, receipt.Applied.Number); head.Stop == "" && settled > s.verifiedNumber {
 			s.verified, s.verifiedNumber = *receipt, settled
 		}
-		if result.HasUnsettledLegs {
+		if result.NeedsMoreSteps {
 			s.lastLeg = max(s.lastLeg, head.Settled.Number+1)
 		}
-		if head.Stop == "" && head.Settled.Number < receipt.Applied.Number && (result.HasUnsettledLegs || head.Settled.Number > s.head.Settled.Number) {
+		if head.Stop == "" && head.Settled.Number < receipt.Applied.Number && (result.NeedsMoreSteps || head.Settled.Number > s.head.Settled.Number) {
 			s.retrySettlement(receipt, s.dispatcher.now)
 		}
 		if head.Stop != "" {

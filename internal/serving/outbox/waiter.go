@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
@@ -26,6 +27,7 @@ type Waiter struct {
 type wait struct {
 	waiter *Waiter
 	ticket *command.Ticket
+	number uint64
 }
 
 func (w wait) isOver() bool { return w.waiter.isDone }
@@ -52,7 +54,7 @@ func (w *Waiter) finish() {
 func (d *Dispatcher) Await(waiter *Waiter) {
 	waiter.deadline, waiter.undecidedCount = d.now+waiter.Timeout, 1
 	for index := range waiter.Tickets {
-		added := wait{waiter, &waiter.Tickets[index]}
+		added := wait{waiter, &waiter.Tickets[index], waiter.Tickets[index].Number}
 		if d.isClosed || added.ticket.HasDestination(func(shard int) bool {
 			return shard != d.options.Shard && d.getSender(shard).getDelay() > waiter.Timeout
 		}) {
@@ -61,7 +63,7 @@ func (d *Dispatcher) Await(waiter *Waiter) {
 		if waiter.undecidedCount++; added.ticket.Group != 0 {
 			d.groupWaits[added.ticket.Group] = append(d.groupWaits[added.ticket.Group], added)
 		} else if s := d.getSender(added.ticket.Destination); !s.resolveWait(added) {
-			s.waits = append(s.waits, added)
+			s.waits = slices.Insert(s.waits, s.countWaitsUpTo(added.number), added)
 		}
 	}
 	if waiter.undecidedCount--; waiter.undecidedCount == 0 {
@@ -103,14 +105,26 @@ func (d *Dispatcher) finishGroup(finished command.FinishedGroup) {
 	delete(d.groupWaits, finished.Group)
 }
 
-func (s *sender) resolveWaits() { s.waits = slices.DeleteFunc(s.waits, s.resolveWait) }
+func (s *sender) countWaitsUpTo(number uint64) int {
+	if count := len(s.waits); count == 0 || s.waits[count-1].number <= number {
+		return count
+	}
+	return sort.Search(len(s.waits), func(index int) bool { return s.waits[index].number > number })
+}
+
+func (s *sender) resolveWaits() {
+	count := s.countWaitsUpTo(s.verifiedNumber)
+	remaining := slices.DeleteFunc(s.waits[:count], s.resolveWait)
+	s.waits = s.waits[count-len(remaining):]
+	copy(s.waits, remaining)
+}
 
 // resolveWait reports whether w is over. A credit is final once the destination has committed it, and a rejection once the source has refunded it.
 func (s *sender) resolveWait(w wait) bool {
 	if w.isOver() {
 		return true
 	}
-	number := w.ticket.Number
+	number := w.number
 	if number <= s.verified.Settled || number > s.verifiedNumber {
 		return false
 	}

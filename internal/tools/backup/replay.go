@@ -8,7 +8,9 @@ import (
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
 )
 
 // applyBatchSize is the size of the frames that are applied together.
@@ -61,9 +63,19 @@ func (p Plan) applyFrames(engine *storage.Engine, frames []frame.Frame) (err err
 // truncateFrame returns a frame with only the first count transactions of whole.
 // It has another hash, which is harmless: a restore starts a new cluster.
 func truncateFrame(whole frame.Frame, count int) (frame.Frame, error) {
+	// The frame's last transaction holds the outbox entries of the earlier ones.
+	chunks, err := command.CutChunks(whole.Payload(), whole.FirstSequence()+gtid.Sequence(count)-1)
+	if err != nil {
+		return nil, err
+	}
 	var builder writeset.Builder
 	writes := writeset.NewIterator(whole.Payload())
 	for builder.Count() < count && writes.Next() {
+		if writes.Kind == writeset.EndTransaction && builder.Count() == count-1 {
+			for _, write := range chunks {
+				builder.Add(write)
+			}
+		}
 		builder.Add(writes.Write)
 	}
 	if builder.Count() < count {

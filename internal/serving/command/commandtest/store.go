@@ -75,11 +75,20 @@ func (s *Store) GetInterpreter() *command.Interpreter { return s.interpreter }
 func (s *Store) ExecuteCall(call *command.Call) error {
 	s.Writes.Reset()
 	s.undo = nil
-	err := s.interpreter.Execute(call, nil, s, new(resp.Writer))
+	if !call.IsWrite() {
+		return command.ExecuteRead(call, s, new(resp.Writer))
+	}
+	defer s.finishFrame()
+	return s.interpreter.Execute(call, nil, s, new(resp.Writer))
+}
+
+func (s *Store) finishFrame() {
+	if s.interpreter.GetUnflushedSize() > 0 {
+		s.interpreter.FlushOutbox(s)
+	}
 	if s.Writes.Size() > 0 {
 		s.Next.Sequence++
 	}
-	return err
 }
 
 // Connection is one client of a Store.
@@ -124,9 +133,7 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	default:
 		err = command.ExecuteRead(&c.call, store, &reply)
 	}
-	if store.Writes.Size() > 0 {
-		store.Next.Sequence++
-	}
+	store.finishFrame()
 	return string(reply.Buffer), err
 }
 
