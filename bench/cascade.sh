@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs one experiment on a new Cascade dev cluster with the production defaults:
 #
-#   cascade.sh --data DIRECTORY [--experiment steady] [--binary cascade] [--topology voters|regions]
+#   cascade.sh --data DIRECTORY [--experiment steady] [--binary cascade] [--topology NAME]
 #              [--rule majority] [--relay-parent auto|primary] [--secure false] [--memory-budget 4GiB]
 #              [--log-retention 64GiB] [--payment-retention 0s] [--gateway false] [--shards 1] [--settings 'KEY=VALUE...']
 #              [--primary-cores LIST] [--replica-cores LIST] [--client-cores LIST] [-- flags of cascade bench]
@@ -13,6 +13,8 @@
 #   cold      that scenario, beside a continuous backup
 #   catch-up  times a relay 140 ms away that missed a closed-loop run (needs --topology regions)
 #   restart   times a voter's restart after kill -9, and then its rebuild from an empty disk, under load
+#   region-loss  steady, while the region home loses power every 20 s (needs --topology nearby-voters or distant-voters)
+#   region-move  steady, while the shard moves to east and back, and then loses its primary (needs --topology two-regions)
 source "$(dirname "$0")/common.sh"
 data=required experiment=steady binary=cascade topology=voters rule=majority relay_parent=auto secure=false
 memory_budget=4GiB log_retention=64GiB primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
@@ -86,6 +88,19 @@ inject_restarts() {
 	time_recovery "$voter" "rebuild of $size_mib MiB"
 }
 
+inject_region_losses() {
+	sleep 8
+	until [[ -e $data/done ]]; do
+		inject_fault power-loss home && sleep 3 && inject_fault start home && sleep 17
+	done
+}
+
+inject_region_moves() {
+	sleep 15 && call_cascade move-region east >/dev/null 2>&1
+	sleep 10 && call_cascade move-region home >/dev/null 2>&1
+	sleep 10 && inject_fault power-loss primary && sleep 1 && inject_fault start all
+}
+
 # run_with_faults FUNCTION runs the steady scenario while FUNCTION injects faults.
 run_with_faults() {
 	"$1" &
@@ -137,6 +152,8 @@ stalls) run_with_faults inject_stalls ;;
 bad-link) run_with_faults inject_bad_link ;;
 uncached) run_with_faults evict_page_cache ;;
 restart) run_with_faults inject_restarts ;;
+region-loss) run_with_faults inject_region_losses ;;
+region-move) run_with_faults inject_region_moves ;;
 cold) measure_cold_data ;;
 catch-up) measure_catch_up ;;
 *) run_bench "$experiment" --dir "$data/cluster" ;;

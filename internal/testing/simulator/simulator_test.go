@@ -50,7 +50,7 @@ func TestOperationSeeds(t *testing.T) {
 	for _, name := range []string{
 		"completed_add_node", "completed_remove_node", "completed_replace_node", "completed_set_role", "completed_force_failover", "completed_recover_store",
 		"lossy_recovery", "lossless_recovery", "revoking_recovery", "unrevoked_recovery", "unblocking_failover", "reply_of_old_voters", "fenced_returning_node",
-		"self_fenced_voter", "forged_report", "peer_view", "listed_lost_write",
+		"completed_move_region", "self_fenced_voter", "forged_report", "peer_view", "listed_lost_write",
 	} {
 		if totals[name] == 0 {
 			t.Errorf("no seed reached %s", name)
