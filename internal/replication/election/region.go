@@ -43,9 +43,12 @@ func (v *View) isReturnCandidate(f Follower) bool {
 // chooseReturnTarget returns the best voter of the primary region that would serve at once and at full speed, or "".
 func (e *Elector) chooseReturnTarget(v *View, leadership Leadership) string {
 	successors := e.rankFollowers(v, leadership, func(f Follower) bool {
-		// Without any lag, Follower.CurrentAt is up to two round trips old.
-		isCurrent := f.Synced > 0 && v.Now-f.CurrentAt <= 2*e.leader.regionLinks.roundTrips[f.Member.ID]+e.timeouts.ElectionTimeout
-		return v.isReturnCandidate(f) && isCurrent && f.Penalty == PenaltyNone && !f.Condition.IsCold
+		// Without any lag, Follower.CurrentAt is up to two round trips, or two commits, old.
+		delay := max(e.leader.regionLinks.roundTrips[f.Member.ID], e.leader.quorum.GetWait(v.Now))
+		isCurrent := f.Synced > 0 && v.Now-f.CurrentAt <= 2*delay+e.timeouts.ElectionTimeout
+		// If no follower has been healthy lately, the primary region is no worse than any other.
+		isHealthy := f.Penalty == PenaltyNone || f.Penalty == PenaltyUnhealthy && v.Now >= e.leader.healthyFollowerUntil
+		return v.isReturnCandidate(f) && isCurrent && isHealthy && !f.Condition.IsCold
 	})
 	if len(successors) == 0 {
 		return ""

@@ -12,6 +12,9 @@ import (
 // samplesPerLag bounds a Gate's memory. A write counts as acknowledged earlier than it was by up to maxLag/samplesPerLag.
 const samplesPerLag = 32
 
+// driftDivisor makes a write old 1% early, so that the bound also holds in real time if the primary's clock runs slow.
+const driftDivisor = 100
+
 // Gate decides when a primary may reply (R1). It does not hold back commits, because relays and readers receive only committed frames.
 type Gate struct {
 	maxLag time.Duration
@@ -27,7 +30,7 @@ type sample struct {
 	at   time.Duration
 }
 
-// NewGate returns the gate of a new primary. Any of the writes up to inherited may have been acknowledged long ago (R2).
+// NewGate returns the gate of a new primary, or of a new bound. Any of the writes up to inherited may have been acknowledged long ago (R2).
 func NewGate(maxLag time.Duration, inherited gtid.Sequence) Gate {
 	return Gate{maxLag: maxLag, required: inherited}
 }
@@ -35,7 +38,7 @@ func NewGate(maxLag time.Duration, inherited gtid.Sequence) Gate {
 // Admit reports whether replies may be sent at now, if another region holds the log up to held.
 // If so, the writes up to commit count as acknowledged. The clock of now must also run while the process is paused.
 func (g *Gate) Admit(now time.Duration, commit, held gtid.Sequence) bool {
-	for len(g.recent) > 0 && now-g.recent[0].at >= g.maxLag {
+	for len(g.recent) > 0 && now-g.recent[0].at >= g.maxLag-g.maxLag/driftDivisor {
 		g.required, g.recent = max(g.required, g.recent[0].last), slices.Delete(g.recent, 0, 1)
 	}
 	if held < g.required {
@@ -53,3 +56,6 @@ func (g *Gate) Admit(now time.Duration, commit, held gtid.Sequence) bool {
 
 // GetRequired returns the end of the log that another region must hold, as of the last Admit.
 func (g *Gate) GetRequired() gtid.Sequence { return g.required }
+
+// GetMaxLag returns the bound, which is 0 in the zero value.
+func (g *Gate) GetMaxLag() time.Duration { return g.maxLag }

@@ -111,3 +111,14 @@ func TestPrimaryReturnsToPrimaryRegion(t *testing.T) {
 		s.expect(s.getPrimary().region == homeRegion && s.statistics["uncertain_write"] == uncertainCount, "the primary returns, and leaves no write in doubt")
 	}, useOnlyVoters, useSteadyLoad, useRegionMajority(roundTrip))
 }
+
+func TestPrimaryReturnsWhileAllDisksAreSlow(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requestSwitchover("voter2")
+		s.waitUntil("the primary is in east", func() bool { return s.getPrimary().region == "east" })
+		for _, n := range s.nodes {
+			n.syncDelay = 2 * electionTimeout
+		}
+		s.checkPrimaryReturns()
+	}, useOnlyVoters, useRegionMajority(16*time.Millisecond))
+}
