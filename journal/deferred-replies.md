@@ -29,6 +29,8 @@ The push. A provisional reply means that the request has committed, so the reque
   final reply would have waited for one more commit. It now goes straight to the send queue, held back only until its own provisional reply is there.
 - **Only a stored result may replace `pending`.** After a failover the stream repeats the payment. If that repetition got `NOPERM` or `DISKFULL`, passing it on would deny a debit that has committed.
 - **A stopped channel must not be `UNCERTAIN` on a stream.** A stream retries that code in order, which would have blocked all payments of the shard behind one channel. It has a code of its own, as `DISKFULL` has.
+- **A canceled request can now have committed.** The forwarder redirected every canceled request that was not `UNCERTAIN`, so at its timeout it answered a debited payment with `MOVED`.
+  A review of the callers of `Cancel` found that after the first commit. It now redirects only a request that was certainly not executed.
 - **The Go client returns no pending receipt without an error.** Existing programs take a nil error for a paid payment. `Transfer` repeats the request until its context ends, and then returns `ErrPending`.
 
 A client that pipelines on one plain connection, as valkey-go does, still waits in order. That is why a channel that has been stuck for 1 s answers `pending` at once.

@@ -176,7 +176,8 @@ func (q *forwardQueue) cancelRequests(reason string) {
 			canRedirect = false
 			continue
 		}
-		if canRedirect = canRedirect && routing.ParseErrorCode(request.Reply) != errorcode.Uncertain; canRedirect {
+		isUnexecuted := request.Reply == nil || routing.ParseErrorCode(request.Reply) == errorcode.Unavailable
+		if canRedirect = canRedirect && isUnexecuted; canRedirect {
 			request.Reply = nil
 		}
 		request.isAnswered = true
