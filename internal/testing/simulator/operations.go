@@ -257,7 +257,7 @@ func (c *controller) findDeviation() string {
 		if !spec.Drained && !c.isRouted(n.id) {
 			return fmt.Sprintf("node=%s is not in the routes", n.id)
 		}
-		if member, _ := c.checker.configuration.FindMember(n.id); spec.Role == shard.RoleVoter && !spec.Drained && member.Incarnation != n.incarnation {
+		if member, _ := c.checker.configuration.FindMember(n.id); spec.Role == shard.RoleVoter && !spec.Drained && member.Incarnation != n.incarnation && !c.checker.isSurplusVoter(n) {
 			return fmt.Sprintf("voter=%s is not in the ack set", n.id)
 		}
 	}

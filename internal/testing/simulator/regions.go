@@ -59,6 +59,23 @@ func RunRegions(seed uint64, trace io.Writer) (Statistics, error) {
 	return s.statistics, err
 }
 
+// RunRegionOperations is RunOperations for a shard that starts under region_majority.
+func RunRegionOperations(seed uint64, trace io.Writer) (Statistics, error) {
+	random := newRandom(seed)
+	config := drawConfig(random).addSpareVoters()
+	config.rule, config.hasThreeRegions, config.hasRemoteVoter = durability.RegionMajority, true, false
+	s := newSimulation(config, random, trace)
+	s.startControllerWithSpares()
+	return s.statistics, s.run(s.runOperationsScript)
+}
+
+// isSurplusVoter reports whether region_majority keeps voter n out of the ack set, since its region would have half of it.
+func (c *checker) isSurplusVoter(n *node) bool {
+	others := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool { return member.Region == n.region })
+	_, isMember := c.configuration.FindMember(n.id)
+	return c.configuration.Rule == durability.RegionMajority && !isMember && 2*len(others) <= len(c.configuration.AckSet)+1
+}
+
 // checkRegionLoss takes one region away until a write has been acknowledged without it, and for a random time after that.
 // It accepts no reason for refusing writes. The next loss may begin as soon as the region's machines run again.
 func (s *simulation) checkRegionLoss() {

@@ -25,6 +25,15 @@ func TestRegionSeeds(t *testing.T) {
 	}
 }
 
+func TestRegionOperationSeeds(t *testing.T) {
+	totals := runSeeds(t, RunRegionOperations)
+	for _, name := range []string{"completed_replace_node", "completed_drain", "completed_move_region", "completed_set_rule", "completed_force_failover"} {
+		if totals[name] == 0 && totals["seeds"] >= defaultSeedCount && !*isSafetyOnly {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+}
+
 // useRegionMajority puts the voters into three regions, with at most roundTrip between them.
 func useRegionMajority(roundTrip time.Duration) func(*config) {
 	return func(c *config) {
