@@ -32,8 +32,4 @@ A voter learns of a commit after it has synced the frame, so in an idle shard it
 
 The second page was slower in five pairs of eight, by 2 to 66 µs, and faster in three. The runs differ by more than that, so its cost is below what this machine can show. It adds 4 KiB to each sync.
 
-## With one fsync
-
-A commit with one fsync would overwrite this record in the segment's own file, in the same `fdatasync` as the batch. The record is self-contained and of fixed size, and `syncpoint.go` alone knows where it is.
-It would need the intended offset beside the durable one. The sealed GTID then means "may have been synced", which is all that D7 assumes, and the verified commit is true whenever it is written.
-A torn batch would then set D7's limit too, so that limit would need a second way to end: when too few voters are uncertain or absent to have committed the frame.
+[A commit with one fsync](single-fsync.md) moves this record into the segment.

@@ -81,6 +81,7 @@ func (h *Host) openDisk() (disk, error) {
 	}
 	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: h.FS, Logger: h.Logger, MustYield: engine.IsReclaimUrgent, ObserveFailure: h.spaceMeter.observeFailure}}
 	logOptions := wal.Options{FS: &use.logFS, CacheSize: getLogTailSize(budget), RetentionSize: h.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
+	logOptions.UsesSingleSync = func() bool { return h.Cluster.Settings.SingleFsync }
 	// A segment's first batch may exceed its size.
 	if limit := fsutil.GetMaxFileSize() / 4; limit < min(logOptions.RetentionSize, maxSegmentSize) {
 		logOptions.SegmentSize = limit

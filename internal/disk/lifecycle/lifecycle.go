@@ -27,6 +27,12 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 		reportDamage()
 		return updateState(directory, func(state *shard.DurableState) { recordDamage(state, sealedEnd, isKnown) })
 	}
+	options.OnTornBatch = func(end gtid.GTID) error {
+		return updateState(directory, func(state *shard.DurableState) { state.TornEnd = gtid.Max(state.TornEnd, end) })
+	}
+	if isEnabled := options.UsesSingleSync; isEnabled != nil {
+		options.UsesSingleSync = func() bool { return isEnabled() && directory.State().FormatVersion.GetFeatures().HasSingleSync }
+	}
 	options.OnCorruptPrefix = func() error {
 		return updateState(directory, func(state *shard.DurableState) { state.HasUnverifiedBase = true })
 	}
@@ -81,6 +87,7 @@ func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 			return nil
 		},
 	})
+	var tornEnd gtid.GTID
 	var end gtid.Position // After a read error, every mark exceeds the zero result.
 	if err == nil {
 		defer func() { _ = log.Close() }() // The log is read-only.
@@ -88,7 +95,7 @@ func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 		if err := log.SaveGap(); err != nil {
 			return err
 		}
-		if log.ReportUnsealedFrames() == nil {
+		if tornEnd = log.GetTornEnd(); log.ReportUnsealedFrames() == nil {
 			end = log.Last()
 		}
 		if sealedSequence < end.Sequence {
@@ -103,7 +110,9 @@ func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 		}
 	}
 	end.GTID = gtid.Max(end.GTID, state.EndBeforeDamage)
-	return updateState(directory, func(state *shard.DurableState) { state.EndBeforeRefill = &end.GTID })
+	return updateState(directory, func(state *shard.DurableState) {
+		state.EndBeforeRefill, state.TornEnd = &end.GTID, gtid.Max(state.TornEnd, tornEnd)
+	})
 }
 
 // MaintainLog purges the log to its retention, but no frame after purgeLimit
@@ -200,7 +209,7 @@ func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) 
 			state.RecordSupersession(origin)
 			state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil
 			if origin == nil {
-				state.EndBeforeDamage = gtid.GTID{} // The recovery takes the log as it is.
+				state.EndBeforeDamage, state.TornEnd = gtid.GTID{}, gtid.GTID{} // The recovery takes the log as it is.
 			}
 			if isUnused := state.Incarnation == "" || state.IsUnusedRestore(); origin == nil && !isUnused {
 				state.Incarnation = incarnation

@@ -32,6 +32,8 @@ type crashTest struct {
 	// alternative is the history that a Truncate or Reset in progress may leave.
 	alternative    []frame.Frame
 	hasAlternative bool
+	// newOptions returns the options for a file system.
+	newOptions func(vfs.FS) Options
 }
 
 func newCrashOptions(fileSystem vfs.FS) Options {
@@ -52,7 +54,7 @@ func countFramesUpTo(frames []frame.Frame, sequence gtid.Sequence) int {
 }
 
 func (c *crashTest) checkRecovery(crashed *vfs.MemFS) {
-	log := openLog(c.t, newCrashOptions(crashed))
+	log := openLog(c.t, c.newOptions(crashed))
 	expected := c.frames[:countFramesUpTo(c.frames, log.Last().Sequence)]
 	if c.hasAlternative && log.Last() == getEnd(c.alternative).Position() {
 		expected = c.alternative
@@ -68,7 +70,7 @@ func (c *crashTest) checkRecovery(crashed *vfs.MemFS) {
 }
 
 func (c *crashTest) open() {
-	c.log = openLog(c.t, newCrashOptions(crashtest.Wrap(c.disk, c.random, c.checkRecovery)))
+	c.log = openLog(c.t, c.newOptions(crashtest.Wrap(c.disk, c.random, c.checkRecovery)))
 	c.frames = c.frames[:countFramesUpTo(c.frames, c.log.Last().Sequence)]
 	c.syncedCount = len(c.frames)
 }
@@ -141,11 +143,13 @@ func (f recordingFile) SyncData() error {
 	return f.File.SyncData()
 }
 
-func TestCrashAtEveryOperation(t *testing.T) {
+func TestCrashAtEveryOperation(t *testing.T) { runCrashTests(t, newCrashOptions) }
+
+func runCrashTests(t *testing.T, newOptions func(vfs.FS) Options) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			test := &crashTest{t: t, random: rand.New(rand.NewPCG(seed, 0)), disk: vfs.NewCrashableMem(), epoch: 1}
+			test := &crashTest{t: t, random: rand.New(rand.NewPCG(seed, 0)), disk: vfs.NewCrashableMem(), epoch: 1, newOptions: newOptions}
 			test.open()
 			for range 250 {
 				test.step()

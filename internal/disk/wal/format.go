@@ -22,6 +22,8 @@ import (
 //
 //	header:       magic(8) checksum(8) version(4) history_size(4) number(8)
 //	              previous_number(8) base_hash(8) history(history_size)
+//	version 2:    that header, block_size(8), zeros up to a multiple of block_size,
+//	              and two blocks for the intent record
 //	frame record: tag(8) frame
 //	sync marker:  magic(8) tag(8)
 //
@@ -30,18 +32,21 @@ import (
 // reused, so a misdirected write or a stale block is never a valid record.
 const (
 	formatVersion = 1
-	segmentSuffix = ".log"
-	headerMagic   = "CSCD-LOG"
-	markerMagic   = "CSCDSYNC"
+	// intentFormatVersion is that of a segment with an intent record.
+	intentFormatVersion = 2
+	segmentSuffix       = ".log"
+	headerMagic         = "CSCD-LOG"
+	markerMagic         = "CSCDSYNC"
 
-	checksumOffset    = 8
-	versionOffset     = 16
-	historySizeOffset = 20
-	numberOffset      = 24
-	previousOffset    = 32
-	baseHashOffset    = 40
-	fixedHeaderSize   = 48
-	maxHistorySize    = 16 << 20
+	checksumOffset     = 8
+	versionOffset      = 16
+	historySizeOffset  = 20
+	numberOffset       = 24
+	previousOffset     = 32
+	baseHashOffset     = 40
+	fixedHeaderSize    = 48
+	maxHistorySize     = 16 << 20
+	blockSizeFieldSize = 8
 
 	tagSize    = 8
 	markerSize = len(markerMagic) + tagSize
@@ -78,6 +83,16 @@ type header struct {
 	previous segmentNumber
 	// base is the log before the segment's first frame.
 	base gtid.Checkpoint
+	// blockSize is 0 unless the segment has an intent record.
+	blockSize int64
+}
+
+// getRecordsOffset returns the offset of the first record, given the size of the header's fields.
+func (h header) getRecordsOffset(fieldsSize int) int64 {
+	if h.blockSize == 0 {
+		return int64(fieldsSize)
+	}
+	return ((int64(fieldsSize)+h.blockSize-1)/h.blockSize + intentCopyCount) * h.blockSize
 }
 
 func (h header) encode() []byte {
@@ -92,8 +107,12 @@ func (h header) encode() []byte {
 	order.PutUint64(encoded[numberOffset:], uint64(h.number))
 	order.PutUint64(encoded[previousOffset:], uint64(h.previous))
 	order.PutUint64(encoded[baseHashOffset:], h.base.Hash)
+	if h.blockSize > 0 {
+		order.PutUint32(encoded[versionOffset:], intentFormatVersion)
+		encoded = order.AppendUint64(encoded, uint64(h.blockSize))
+	}
 	order.PutUint64(encoded[checksumOffset:], xxh3.Hash(encoded[versionOffset:]))
-	return encoded
+	return append(encoded, make([]byte, h.getRecordsOffset(len(encoded))-int64(len(encoded)))...)
 }
 
 // readHeader returns the header of segment number and its encoded size. The
@@ -107,16 +126,21 @@ func readHeader(file io.ReaderAt, number segmentNumber) (header, int64, error) {
 		order.Uint32(encoded[historySizeOffset:]) > maxHistorySize {
 		return header{}, 0, fmt.Errorf("%w: no header", ErrCorrupt)
 	}
-	history, err := markUnreadable(fsutil.ReadRange(file, fixedHeaderSize, int(order.Uint32(encoded[historySizeOffset:]))))
+	version, historySize := order.Uint32(encoded[versionOffset:]), int(order.Uint32(encoded[historySizeOffset:]))
+	restSize := historySize
+	if version == intentFormatVersion {
+		restSize += blockSizeFieldSize
+	}
+	rest, err := markUnreadable(fsutil.ReadRange(file, fixedHeaderSize, restSize))
 	if err != nil {
 		return header{}, 0, err
 	}
-	encoded = append(encoded, history...)
-	if xxh3.Hash(encoded[versionOffset:]) != order.Uint64(encoded[checksumOffset:]) {
+	encoded = append(encoded, rest...)
+	if len(rest) < restSize || xxh3.Hash(encoded[versionOffset:]) != order.Uint64(encoded[checksumOffset:]) {
 		return header{}, 0, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
 	}
-	if version := order.Uint32(encoded[versionOffset:]); version != formatVersion {
-		return header{}, 0, fmt.Errorf("unsupported log format version=%d, expected %d", version, formatVersion)
+	if version != formatVersion && version != intentFormatVersion {
+		return header{}, 0, fmt.Errorf("unsupported log format version=%d, expected %d or %d", version, formatVersion, intentFormatVersion)
 	}
 	parsed := header{
 		number:   segmentNumber(order.Uint64(encoded[numberOffset:])),
@@ -126,12 +150,15 @@ func readHeader(file io.ReaderAt, number segmentNumber) (header, int64, error) {
 	if parsed.number != number {
 		return header{}, 0, fmt.Errorf("%w: header has number=%d, expected %d", ErrCorrupt, parsed.number, number)
 	}
-	history, configuration, _ := bytes.Cut(history, []byte("\n"))
+	if version == intentFormatVersion {
+		parsed.blockSize = int64(order.Uint64(rest[historySize:]))
+	}
+	history, configuration, _ := bytes.Cut(rest[:historySize], []byte("\n"))
 	parsed.base.Configuration = string(configuration)
 	if err := parsed.base.History.UnmarshalText(history); err != nil {
 		return header{}, 0, errors.Join(ErrCorrupt, err)
 	}
-	return parsed, int64(len(encoded)), nil
+	return parsed, parsed.getRecordsOffset(len(encoded)), nil
 }
 
 // location is a record boundary in a segment file.

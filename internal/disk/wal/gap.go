@@ -20,7 +20,7 @@ const (
 
 // SaveGap writes a gap file if damage may have removed the end of the log. Open does so, and OpenReadOnly does not.
 func (l *Log) SaveGap() error {
-	if !l.hasDamagedSuffix || l.options.DiscardDirectory == "" {
+	if !l.hasDamagedSuffix && l.tornEnd.Sequence == 0 || l.options.DiscardDirectory == "" {
 		return nil
 	}
 	sealed := l.recovered.seal.end.Sequence

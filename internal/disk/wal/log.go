@@ -9,7 +9,8 @@
 // Each fdatasync is followed by a sync marker in the segment and a sync point in
 // a file of its own. An invalid record is a torn tail only if neither shows that
 // it was durable and one of its sectors is unwritten. Otherwise the log is
-// damaged (D2).
+// damaged (D2). With Options.UsesSingleSync, an intent record in the segment
+// replaces the sync point, and a torn batch can be in doubt (D13).
 //
 // The package starts no goroutine and, except in Scrub, uses no clock or
 // randomness, so that the simulator can run it. A Log is safe for concurrent use.
@@ -90,6 +91,10 @@ type Options struct {
 	// OnUnsealed is set only by the log's own node, whose syncs then seal the log. Open calls it before it seals
 	// frames after the sequence sealed. isForeign is true if another writer has synced the log; otherwise a crash may have left them.
 	OnUnsealed func(sealed gtid.Sequence, isForeign bool) error
+	// UsesSingleSync, unless nil, reports whether a batch and its seal may share one fdatasync.
+	UsesSingleSync func() bool
+	// OnTornBatch, unless nil, is called with a result of GetTornEnd that is not zero, before Open erases the evidence (D13).
+	OnTornBatch func(end gtid.GTID) error
 }
 
 func (o Options) applyDefaults() Options {
@@ -127,6 +132,9 @@ type Log struct {
 	hasCorruptPrefix bool
 	// recovered is the record of the sync point file that Open has used.
 	recovered syncRecord
+	// recoveredIntent is nil unless the seal in recovered has come from an intent record.
+	recoveredIntent *intent
+	tornEnd         gtid.GTID
 	// syncPointFile is nil in a read-only or closed log.
 	syncPointFile vfs.File
 

@@ -73,6 +73,11 @@ func (l *Log) open() error {
 			return err
 		}
 	}
+	if l.tornEnd.Sequence > 0 && l.options.OnTornBatch != nil {
+		if err := l.options.OnTornBatch(l.tornEnd); err != nil {
+			return err
+		}
+	}
 	if err := l.SaveGap(); err != nil {
 		return err
 	}
@@ -112,10 +117,11 @@ func (l *Log) recoverSegments(found syncFile) error {
 		newestNumber = newest.number
 	}
 	l.recovered = found.chooseRecord(newestNumber)
-	if !l.options.DropsVerifiedCommit {
-		l.verifiedCommit, l.syncedCommit = l.recovered.seal.verifiedCommit, l.recovered.seal.verifiedCommit
+	isIntentLost, err := l.recoverIntent(valid[l.recovered.number])
+	if err != nil {
+		return err
 	}
-	synced, isSyncPointCorrupt := l.recovered.syncPoint, found.exists && !l.recovered.isValid()
+	synced, isSyncPointCorrupt := l.recovered.syncPoint, found.exists && !l.recovered.isValid() || isIntentLost
 	l.nextNumber = synced.number + 1
 	if len(numbers) > 0 {
 		l.nextNumber = max(l.nextNumber, numbers[len(numbers)-1]+1)
@@ -138,6 +144,9 @@ func (l *Log) recoverSegments(found syncFile) error {
 	l.hasDamagedSuffix = l.damaged
 	// These two cost no frame at the end, but leave the log's extent unknown.
 	l.damaged = l.damaged || isSyncPointCorrupt || hasLostPrefix
+	if l.findTornBatch(synced.number == newestNumber); !l.options.DropsVerifiedCommit {
+		l.verifiedCommit, l.syncedCommit = l.recovered.seal.verifiedCommit, l.recovered.seal.verifiedCommit
+	}
 
 	l.synced = l.last
 	l.segments = l.segments[:l.countSegmentsBefore(l.last.Position().Sequence)]

@@ -100,5 +100,32 @@ func (l *Log) syncThrough(sequence gtid.Sequence) error {
 	if err := l.syncTail(); err != nil || l.isSyncedThrough(sequence) {
 		return err
 	}
-	return l.fail(l.writeSyncPoint())
+	return l.fail(l.resealLog())
+}
+
+// buildIntent returns the record for a sync that extends the writer's frames to end.
+func (l *Log) buildIntent(end gtid.GTID) intent {
+	return intent{end: end, durableSequence: l.writer.end.position.Sequence, commit: l.limitVerifiedCommit(end), previousCommit: l.GetVerifiedCommit()}
+}
+
+// resealLog durably records the verified commit, and that every written frame is synced.
+func (l *Log) resealLog() error {
+	if !l.writer.segment.hasIntent() {
+		return l.writeSyncPoint()
+	}
+	record := l.buildIntent(l.writer.end.position.GTID)
+	if err := l.writer.writeIntent(record); err != nil {
+		return err
+	}
+	if err := l.writer.file.SyncData(); err != nil {
+		return err
+	}
+	l.setSyncedCommit(record.commit)
+	return nil
+}
+
+func (l *Log) setSyncedCommit(commit gtid.GTID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.syncedCommit = commit
 }

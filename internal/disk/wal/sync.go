@@ -112,7 +112,10 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	var err error
 	if l.getError() == nil {
-		if err = l.syncThrough(l.Last().Sequence); err == nil {
+		if err = l.syncThrough(l.Last().Sequence); err == nil && l.writer.segment.hasIntent() {
+			err = l.resealLog()
+		}
+		if err == nil {
 			err = errors.Join(l.writer.file.SyncData(), l.removeSpares())
 		}
 	}
@@ -168,14 +171,15 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) error {
 	l.mutex.Lock()
 	isCorrupt := l.writer.segment.isCorrupt // Maintain can purge it only once it has a successor.
 	l.mutex.Unlock()
-	isRotated := l.writer.hasFrames() && (isCorrupt || !l.writer.hasCapacityFor(frames) || hasSpare && !l.writer.isPrepared)
+	isOutdated := isCorrupt || l.usesSingleSync() != l.writer.segment.hasIntent()
+	isRotated := l.writer.hasFrames() && (isOutdated || !l.writer.hasCapacityFor(frames) || hasSpare && !l.writer.isPrepared)
 	if isRotated {
 		if err := l.startSegment(l.synced, true); err != nil {
 			return err
 		}
 	}
-	seekPoints, err := l.writer.commit(frames)
-	if err == nil {
+	seekPoints, err := l.commitFrames(frames, frames[len(frames)-1].Position().GTID)
+	if err == nil && !l.writer.segment.hasIntent() {
 		err = l.writeSyncPoint()
 	}
 	if err != nil {
@@ -197,6 +201,18 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) error {
 	l.publishWriterSize()
 	l.evictTail()
 	return nil
+}
+
+// commitFrames syncs frames, after which the log ends at end, together with the segment's intent record if it has one.
+func (l *Log) commitFrames(frames []frame.Frame, end gtid.GTID) (seekPoints []location, err error) {
+	if !l.writer.segment.hasIntent() {
+		return l.writer.commit(frames, nil)
+	}
+	record := l.buildIntent(end)
+	if seekPoints, err = l.writer.commit(frames, &record); err == nil {
+		l.setSyncedCommit(record.commit)
+	}
+	return seekPoints, err
 }
 
 // restart durably makes base the end of the log, and keeps the frames before
@@ -232,7 +248,7 @@ func (l *Log) startSegment(base gtid.Checkpoint, keepPrefix bool) error {
 	if err := l.replaceWriter(base, keepPrefix); err != nil {
 		return err
 	}
-	if _, err := l.writer.commit(nil); err != nil {
+	if _, err := l.commitFrames(nil, base.Position().GTID); err != nil {
 		return err
 	}
 	return l.writeSyncPoint()
@@ -247,6 +263,9 @@ func (l *Log) replaceWriter(base gtid.Checkpoint, keepPrefix bool) error {
 		newHeader.previous = l.segments[count-1].number
 	}
 	l.mutex.Unlock()
+	if l.usesSingleSync() {
+		newHeader.blockSize = sectorsPerBlock * l.options.SectorSize
+	}
 
 	file, err := l.options.FS.OpenReadWrite(l.getPath(next.number), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -258,6 +277,7 @@ func (l *Log) replaceWriter(base gtid.Checkpoint, keepPrefix bool) error {
 	l.writer = &segmentWriter{
 		segment: &segment{header: newHeader, seekPoints: []location{start}, isCached: true},
 		file:    file, capacity: next.size, isPrepared: next.size > 0, end: start, buffer: encoded, fileSize: next.size,
+		intentOffset: start.offset - intentCopyCount*newHeader.blockSize,
 	}
 	if oldWriter != nil {
 		err = oldWriter.file.Close()
@@ -265,7 +285,7 @@ func (l *Log) replaceWriter(base gtid.Checkpoint, keepPrefix bool) error {
 	if err != nil || l.writer.isPrepared {
 		return err
 	}
-	l.writer.capacity = l.options.SegmentSize + int64(len(base.Configuration))
+	l.writer.capacity = l.options.SegmentSize + int64(len(base.Configuration)) + (intentCopyCount+1)*newHeader.blockSize
 	return fsutil.SyncDirectory(l.options.FS, l.options.Directory)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // The sync point file says how far the log was durable, so that damage which erases the end of a segment,
@@ -34,6 +35,8 @@ var syncRecordOffsets = [2]int64{0, syncRecordCopyOffset}
 type syncPoint struct {
 	number segmentNumber
 	offset int64
+	// durableSequence is that of the segment's intent record, or 0. The file does not hold it.
+	durableSequence gtid.Sequence
 }
 
 func (p syncPoint) encode() []byte {
@@ -62,7 +65,7 @@ func parseSyncRecord(encoded []byte) syncRecord {
 	if !hasChecksum(encoded, 0, syncPointSize) {
 		return syncRecord{}
 	}
-	return syncRecord{syncPoint{segmentNumber(order.Uint64(encoded)), int64(order.Uint64(encoded[8:]))}, parseSeal(encoded), encoded}
+	return syncRecord{syncPoint{number: segmentNumber(order.Uint64(encoded)), offset: int64(order.Uint64(encoded[8:]))}, parseSeal(encoded), encoded}
 }
 
 func (r syncRecord) isValid() bool { return r.encoded != nil }
@@ -108,7 +111,12 @@ func (l *Log) readSyncFile() (syncFile, error) {
 
 // openSyncFile opens the file for writing. It replaces one that lacks a valid record, since a part of a bad sector cannot be written.
 func (l *Log) openSyncFile(found syncFile) (err error) {
-	if !found.first.isValid() || !found.copy.isValid() {
+	// Another program leaves the seal unchanged, so it must first be in this file (D6).
+	mustMoveSeal := l.recoveredIntent != nil && l.options.OnUnsealed == nil
+	if mustMoveSeal {
+		l.recovered.encoded = appendSeal(l.recovered.encode(), l.recovered.seal.end, l.recovered.seal.verifiedCommit)
+	}
+	if mustMoveSeal || !found.first.isValid() || !found.copy.isValid() {
 		contents, encoded := make([]byte, syncRecordCopyOffset+syncRecordSize), l.recovered.encoded
 		if encoded == nil {
 			encoded = syncPoint{}.encode()
@@ -127,8 +135,12 @@ func (l *Log) openSyncFile(found syncFile) (err error) {
 // writeSyncPoint durably records the writer's last commit, whose marker is not yet durable.
 func (l *Log) writeSyncPoint() error {
 	end := l.writer.end
-	encoded, commit := syncPoint{end.number, end.offset - int64(markerSize)}.encode(), l.limitVerifiedCommit(end.position.GTID)
-	if l.options.OnUnsealed != nil {
+	encoded, commit := syncPoint{number: end.number, offset: end.offset - int64(markerSize)}.encode(), l.limitVerifiedCommit(end.position.GTID)
+	switch {
+	case l.writer.segment.hasIntent():
+		// A seal here would be outdated by the next batch, and would count if the segment were lost.
+		encoded, commit = append(encoded, make([]byte, syncRecordSize-syncPointSize)...), l.GetVerifiedCommit()
+	case l.options.OnUnsealed != nil:
 		encoded = appendSeal(encoded, end.position.GTID, commit)
 	}
 	var err error
@@ -140,9 +152,7 @@ func (l *Log) writeSyncPoint() error {
 		err = l.syncPointFile.SyncData()
 	}
 	if err == nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.syncedCommit = commit
+		l.setSyncedCommit(commit)
 	}
 	return err
 }

@@ -14,7 +14,7 @@ func (l *Log) isTornTail(end location, data []byte, synced syncPoint) bool {
 		// recycled its files, so unwritten sectors may hold anything.
 		return true
 	}
-	return end.offset >= synced.offset && hasUnwrittenSector(data, end.offset, l.options.SectorSize)
+	return end.offset >= synced.offset && end.position.Sequence >= synced.durableSequence && hasUnwrittenSector(data, end.offset, l.options.SectorSize)
 }
 
 // hasUnwrittenSector reports whether a part of the record at the start of data,

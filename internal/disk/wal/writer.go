@@ -33,6 +33,9 @@ type segmentWriter struct {
 	// buffer holds the bytes before end that are not yet written.
 	buffer   []byte
 	fileSize int64
+	// intentOffset is that of the segment's intent record, if it has one.
+	intentOffset int64
+	intentBuffer []byte
 }
 
 func (w *segmentWriter) hasFrames() bool { return w.end.position != w.segment.base.Position() }
@@ -46,9 +49,9 @@ func (w *segmentWriter) hasCapacityFor(frames []frame.Frame) bool {
 	return remaining >= 0
 }
 
-// commit writes frames, syncs them, and then writes a sync marker, which the
-// next sync makes durable. It returns the new seek points.
-func (w *segmentWriter) commit(frames []frame.Frame) (seekPoints []location, err error) {
+// commit writes frames and any intent record, syncs them, and then writes a sync marker,
+// which the next sync makes durable. It returns the new seek points.
+func (w *segmentWriter) commit(frames []frame.Frame, record *intent) (seekPoints []location, err error) {
 	for _, f := range frames {
 		if len(w.buffer) >= maxWriteSize {
 			if err := w.flush(0); err != nil {
@@ -65,6 +68,12 @@ func (w *segmentWriter) commit(frames []frame.Frame) (seekPoints []location, err
 	paddedEnd := min((w.end.offset+int64(markerSize)+pageSize-1)/pageSize*pageSize, w.capacity)
 	if err := w.flush(max(int(paddedEnd-w.end.offset), markerSize)); err != nil {
 		return nil, err
+	}
+	// In this order, the end of the process alone never leaves a batch in doubt.
+	if record != nil {
+		if err := w.writeIntent(*record); err != nil {
+			return nil, err
+		}
 	}
 	if err := w.file.SyncData(); err != nil {
 		return nil, err

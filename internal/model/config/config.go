@@ -73,6 +73,9 @@ type Settings struct {
 	// FrameInterval is the least time between a busy primary's frames. It trades
 	// commit latency for the voters' processor time and fsyncs.
 	FrameInterval time.Duration `yaml:"frame_interval"`
+	// SingleFsync commits with one fsync in place of two, which saves up to a millisecond. It is off by default, because after a power loss
+	// of most voters the shard may then wait for all of them. Turn it on if latency matters more (journal/single-fsync.md).
+	SingleFsync bool `yaml:"single_fsync,omitempty"`
 	// PaymentRetention is the age at which a payment's record expires. 0 keeps records for ever.
 	PaymentRetention Retention `yaml:"payment_retention,omitempty"`
 	// PaymentIDs is the form of new payment keys. Empty means PaymentIDsAny.

@@ -14,6 +14,7 @@ const (
 	EventBooted         EventKind = "booted"
 	EventNewIncarnation EventKind = "new_incarnation"
 	EventInherited      EventKind = "incarnations_inherited"
+	EventTornBatch      EventKind = "torn_batch_dropped"
 	EventSlowPrimary    EventKind = "primary_slow"
 	EventReturning      EventKind = "primary_returning"
 	EventPrimaryLost    EventKind = "primary_lost"

@@ -11,6 +11,8 @@ type Features struct {
 	RequiresWriteIdentity bool
 	// KeepsDamagedVote is true if a voter whose log has lost a known range of frames keeps its incarnation.
 	KeepsDamagedVote bool
+	// HasSingleSync is true if every voter understands a ballot's TornEnd, and no rollback meets a log segment of version 2.
+	HasSingleSync bool
 	// RequiresSignedRecovery is true if only a controller's signature proves a forced failover.
 	RequiresSignedRecovery bool
 	// HasRegionRules is true if every node knows the rule region_majority, and reports its log for max_region_lag.
@@ -22,6 +24,6 @@ func (v FormatVersion) GetFeatures() Features {
 	isVersion5 := v >= FormatVersion5
 	return Features{
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
-		HasRegionRules: isVersion5,
+		HasRegionRules: isVersion5, HasSingleSync: isVersion5,
 	}
 }

@@ -107,6 +107,8 @@ type DurableState struct {
 	// MovedFrom, unless empty, has the ids of the other machines on which the node's predecessors ran and may still run,
 	// separated by commas (D12). An earlier release drops it.
 	MovedFrom string `json:"moved_from,omitempty"`
+	// TornEnd, unless zero, is the end of a batch that a start found incomplete, and that a predecessor may have acknowledged (D13).
+	TornEnd gtid.GTID `json:"torn_end,omitzero"`
 	// FormatVersion is the highest version that the node knows to be active.
 	FormatVersion FormatVersion `json:"format_version,omitempty"`
 	// Election is nil until the node knows the shard's Origin.

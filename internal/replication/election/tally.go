@@ -35,6 +35,8 @@ type Ballot struct {
 	Condition   Condition        `cbor:",omitempty"`
 	// KnownCommit is the latest GTID that a mark store has reported as committed to a restarted voter (D10).
 	KnownCommit gtid.GTID `cbor:",omitzero"`
+	// TornEnd, unless zero, is the end of a batch that the voter lacks, and that it may have acknowledged (D13).
+	TornEnd gtid.GTID `cbor:",omitzero"`
 	// Membership is the one in force at the end of Log. The receiver sets it.
 	Membership durability.Membership `cbor:"-"`
 }
@@ -112,12 +114,32 @@ func (t Tally) FindWinningLog() (Ballot, bool) {
 		best := votes.FindMostAdvanced()
 		// Votes can win without a committed frame only if a disk was rolled back (D10).
 		counted := votes.Filter(func(vote Ballot) bool { return vote.KnownCommit.Compare(best.Log.History.Last()) <= 0 })
+		// A torn batch may have been committed, unless every member has answered without it (D13).
+		if slices.ContainsFunc(best.Membership.ListMembers(), func(member durability.Member) bool { return !counted.Includes(member) }) {
+			counted = counted.listCertainFor(best)
+		}
 		if best.Membership.IsWonBy(counted.Includes) {
 			return best, true
 		}
 		votes.Remove(best.Member.ID)
 	}
 	return Ballot{}, false
+}
+
+// listCertainFor returns the votes without a torn batch that best's log lacks.
+func (t Tally) listCertainFor(best Ballot) Tally {
+	return t.Filter(func(vote Ballot) bool { return vote.TornEnd.Compare(best.Log.History.Last()) <= 0 })
+}
+
+// FindDroppedEnd returns the last end of a torn batch, if best has won only because no member has that batch. Otherwise it returns zero.
+func (t Tally) FindDroppedEnd(best Ballot) (end gtid.GTID) {
+	if best.Membership.IsWonBy(t.listCertainFor(best).Includes) {
+		return end
+	}
+	for _, vote := range t {
+		end = gtid.Max(end, vote.TornEnd)
+	}
+	return end
 }
 
 // maxCheapCopy is the number of transactions that fit into a vote, if they are payments.

@@ -51,7 +51,7 @@ func (t *Tracker) AdvanceBoot(view View) Actions {
 	case t.HasIdentity():
 	case state.Election == nil:
 		a.ReadsStore = t.boot.request.TryAcquire(view.Now, t.options.StoreTimeout)
-	case t.options.OwnsIncarnation && t.findLocalStateLoss(*state) == "" && !LacksDamagedFrames(*state):
+	case t.options.OwnsIncarnation && t.findLocalStateLoss(*state) == "" && !MayLackAcknowledgedFrames(*state):
 		// The disk of a running process was not rolled back, so no watermark store needs to check it (D8).
 		t.joinOrigin(&a, t.log.Last().Epoch)
 	default:

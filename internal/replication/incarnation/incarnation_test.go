@@ -70,8 +70,8 @@ func TestLimitOfDamagedLogEndsAtItsFormerEnd(t *testing.T) {
 	for _, sequence := range []gtid.Sequence{59, 60} {
 		log.history = log.history.Extend(newGTID(sequence))
 		view.State = tracker.Advance(view).State
-		if actual, expected := LacksDamagedFrames(view.State), sequence < 60; actual != expected {
-			t.Errorf("LacksDamagedFrames = %t with last_sequence=%d, expected %t", actual, sequence, expected)
+		if actual, expected := MayLackAcknowledgedFrames(view.State), sequence < 60; actual != expected {
+			t.Errorf("MayLackAcknowledgedFrames = %t with last_sequence=%d, expected %t", actual, sequence, expected)
 		}
 	}
 }

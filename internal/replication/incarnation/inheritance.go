@@ -90,7 +90,8 @@ func (t *Tracker) HandleStoredWatermarks(view View, stored shard.BootView) Actio
 func (t *Tracker) Advance(view View) Actions {
 	a := Actions{State: view.State}
 	a.State.Election = t.store.flush(view.Now, a.State.Election)
-	t.advanceDamagedEnd(&a, view.SavedState.UnsealedFrom == 0)
+	t.advanceFormerEnd(&a, &a.State.EndBeforeDamage, view.SavedState.UnsealedFrom == 0)
+	t.advanceFormerEnd(&a, &a.State.TornEnd, view.SavedState.UnsealedFrom == 0)
 	isSelf := func(member durability.Member) bool {
 		return member.ID == t.options.ID && member.Incarnation == a.State.Incarnation
 	}
@@ -130,7 +131,7 @@ func (t *Tracker) GetMinElectedEnd(view View) (end gtid.GTID) {
 	if len(t.inheritance.inherited) == 0 {
 		return end
 	}
-	if LacksDamagedFrames(view.State) {
+	if isUnsettled(view.State, view.State.EndBeforeDamage) {
 		end = view.State.EndBeforeDamage
 	}
 	return gtid.Max(end, t.inheritance.knownCommit)
@@ -141,6 +142,8 @@ func (t *Tracker) DescribeInheritance(view View) string {
 	switch i, end := &t.inheritance, t.GetMinElectedEnd(view); {
 	case end.Compare(t.log.Last().GTID) > 0:
 		return fmt.Sprintf("; this voter has restarted, and counts only for a log that reaches gtid=%s", end)
+	case t.GetTornEnd(view).Compare(t.log.Last().GTID) > 0:
+		return fmt.Sprintf("; this voter's last write was torn, so it counts only for a log that reaches gtid=%s, or once every member has voted", view.State.TornEnd)
 	case i.isGranted || len(view.State.Election.Predecessors) == 0:
 		return ""
 	case i.refusedBy != "":

@@ -50,6 +50,9 @@ func (r *Replica) advanceCampaign() {
 		}
 		r.report(shard.EventRevoked, c.Request.Epoch, "primary=%s by %v source=%s last=%s",
 			r.leader.id, durability.ListIDs(c.Votes.ListMembers()), chosen.Member.ID, chosen.Log.Position())
+		if end := c.Votes.FindDroppedEnd(chosen); end.Sequence > 0 {
+			r.report(shard.EventTornBatch, c.Request.Epoch, "no member has the frames after gtid=%s up to gtid=%s, whose write was torn", chosen.Log.Position().GTID, end)
+		}
 		if r.startCopy(chosen.Member.ID, chosen.Log); r.logTasks.copy == nil {
 			return
 		}

@@ -24,6 +24,7 @@ func (r *Replica) buildBallot() election.Ballot {
 		IsRestarted: !r.verification.HasFollowedPrimary(), Penalty: r.getPenalty(), Condition: r.elector.GetCondition(),
 	}
 	ballot.KnownCommit = r.incarnation.GetMinElectedEnd(r.getIncarnationView())
+	ballot.TornEnd = r.incarnation.GetTornEnd(r.getIncarnationView())
 	return ballot
 }
 

@@ -62,8 +62,8 @@ func (r *Replica) GetStatus() shard.Status {
 	if r.getOrigin() != nil && r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.elector.GetTimeout(r.getElectionView())
 	}
-	if incarnation.LacksDamagedFrames(r.state) {
-		// A recovery would take this log for all that those incarnations have acknowledged (D7).
+	if incarnation.MayLackAcknowledgedFrames(r.state) {
+		// A recovery would take this log for all that those incarnations have acknowledged (D7, D13).
 		if status.Inherited = nil; !r.incarnation.IsBooted() {
 			status.Durable.Incarnation = ""
 		}

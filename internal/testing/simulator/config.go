@@ -40,6 +40,8 @@ type config struct {
 	recentEpochCount int
 	// formatVersion is the one at which the shard starts.
 	formatVersion shard.FormatVersion
+	// usesSingleFsync is the setting single_fsync.
+	usesSingleFsync bool
 	// skipsSharedEpochs is that of protocol.Options.
 	skipsSharedEpochs bool
 

@@ -165,6 +165,7 @@ func (n *node) appendForgedFramesInEpoch(minEpoch gtid.Epoch, frameCount int, is
 	options := n.config.getLogOptions()
 	options.FS, options.Directory, options.DiscardDirectory = n.disk, n.getLayout().LogPath(), n.getLayout().DiscardPath()
 	options.OnDamage = func(gtid.GTID, bool) error { return wal.ErrCorrupt }
+	options.OnTornBatch = func(gtid.GTID) error { return wal.ErrCorrupt }
 	if !n.leavesSeal {
 		options.OnUnsealed = func(gtid.Sequence, bool) error { return nil }
 	}

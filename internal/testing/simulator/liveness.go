@@ -136,6 +136,8 @@ func (s *simulation) findBlocker() string {
 		return "by_errant_voters"
 	case slices.ContainsFunc(s.nodes, (*node).isErrant) && slices.ContainsFunc(s.nodes, s.isNeededButInDoubt):
 		return "by_ambiguous_conflict"
+	case s.isBlockedByTornBatch():
+		return "by_torn_batch"
 	}
 	return ""
 }

@@ -73,6 +73,8 @@ type node struct {
 	wasErrant bool
 	// syncedFrames holds each frame that the log has synced under a controller.
 	syncedFrames map[gtid.Position]bool
+	// unsyncedEnds holds the end of the log of each process that ended with unsynced frames.
+	unsyncedEnds []gtid.GTID
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// hasOldDisk is true from a rollback behind the watermark until the node has booted.
@@ -152,6 +154,7 @@ func (n *node) restorePower() {
 func (n *node) endProcess() {
 	if n.process != nil {
 		n.tracef(n.id, "stop")
+		n.recordUnsyncedEnd(n.process)
 		n.process.stopWorkers()
 		n.process = nil
 	}

@@ -145,7 +145,10 @@ func (p *process) resume() {
 }
 
 func (c config) getLogOptions() wal.Options {
-	return wal.Options{SegmentSize: c.segmentSize, CacheSize: c.cacheSize, RetentionSize: c.retentionSize, SectorSize: sectorSize}
+	return wal.Options{
+		SegmentSize: c.segmentSize, CacheSize: c.cacheSize, RetentionSize: c.retentionSize, SectorSize: sectorSize,
+		UsesSingleSync: func() bool { return c.usesSingleFsync },
+	}
 }
 
 func (p *process) openData(restart *lifecycle.RestartError) (err error) {

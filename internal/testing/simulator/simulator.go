@@ -44,6 +44,11 @@ func Run(seed uint64, trace io.Writer) (Statistics, error) {
 
 func (s *simulation) runFaultScript() {
 	s.injectFaults()
+	s.checkAfterFaults()
+}
+
+// checkAfterFaults ends the faults, and checks P4 and convergence.
+func (s *simulation) checkAfterFaults() {
 	s.stopFaults()
 	s.checkRecoveryWithDeadNodes()
 	if !s.checkRecovery() {

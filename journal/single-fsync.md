@@ -1,0 +1,47 @@
+# One fsync for a commit, and why it is off by default
+
+## Problem
+
+A voter syncs a batch, and then syncs a seal that says so. A reviewer, which is a model, measured 0.3 to 0.5 ms for the second fsync. It counts one and a half times, since a payment first waits for the frame before.
+The reviewer proposed to write the seal with the batch, and to let the election decide about a last batch that looks torn. I set out to make that the default.
+
+## No commit with one fsync keeps both P1 and P4
+
+Take five voters, of which A and B never return. U, C and D are a majority, and C and D lack frame N.
+
+| | what happened | what is promised |
+|---|---|---|
+| 1 | U lost power while it synced N. The seal reached the disk, and the frame did not. Nothing was acknowledged. | P4: the three elect, since no disk is damaged. |
+| 2 | A, B and U committed N. U lost power, and damage zeroed its copy. | P1: the three wait, since they lack an acknowledged write. |
+
+A disk may keep any subset of the sectors of one fsync. So if the reply waits for only one, the three disks can be the same in both cases, byte for byte, and one promise breaks.
+Only a write that starts after the frame is durable, and that the reply waits for, tells the cases apart. That is a second fsync, on whichever machine.
+
+| way around it | why not |
+|---|---|
+| Acknowledge early, and seal while the acknowledgement travels | The reply can overtake the seal, so P1 would depend on timing. It saves no processor time. |
+| Commit early if four or five voters have the frame, and otherwise wait for three seals | The same argument holds with all three survivors torn. It only makes the case rarer, and waits for a slower voter. |
+| Write the batch twice | Both copies can be torn, or zeroed. |
+| Order the two writes by `sync_file_range`, and flush once | A disk's cache may reorder them. |
+
+So the default keeps two fsyncs, and its fault tests are as strict as before. The setting `single_fsync` chooses to wait in both cases.
+
+## Design
+
+| detail | why |
+|---|---|
+| The intent record is in the segment's own file, with a copy in the next block. | One `fdatasync` covers one file. One bad sector still costs nothing. |
+| It holds sequences, not offsets, in parts of 32 bytes. | The simulator's sectors have 32 bytes, so it can tear anything larger. |
+| `log/synced` has no seal for such a segment. | That seal would be from the segment's start. If the segment were lost, the voter would vote as if it had acknowledged nothing since. |
+| Another program first moves the seal to `log/synced`. | Otherwise its new segment would hide the record, and the node would discard its own frames as unsealed (D6). |
+| The record also has the previous verified commit. | A reader's commit covers the batch itself. After a tear it would be beyond the log, and verify nothing. |
+| The torn end does not count as the predecessor's last GTID, as a damaged end does. | A watermark beyond the log then proves that the batch was not torn, and ends the incarnation (D10). |
+| The limit ends only if every member votes as its own incarnation. | The reviewer's rule asked only for an answer. A member with an empty disk answers too, and may have had the frame. |
+
+With this setting, damage to the header of the newest segment also hides the seal, and so costs the voter its vote until it is added again.
+
+## Simulator
+
+Random faults almost never tore a batch and kept its record: 600 seeds with power losses in the middle of syncs dropped none. A fault that keeps only each file's last write made it common.
+1,500 seeds then dropped 71 batches, and all passed. Seven ended blocked by a torn batch beside a destroyed disk. The first version of that fault kept part of a sector, which no disk does, and the log rightly took it for damage.
+Eight mutants break the rule, and each fails a test.
