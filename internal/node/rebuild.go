@@ -19,7 +19,7 @@ import (
 
 func (h *Host) newRebuilder() *rebuild.Rebuilder {
 	return rebuild.New(rebuild.Options{
-		Directory: h.directory, ListDonors: h.listDonors, NewFetchOptions: h.newFetchOptions, Logger: h.Logger,
+		Directory: h.directory, ListDonors: h.listDonors, NewFetchOptions: h.newFetchOptions, Forwarder: h.newForwarder(), Logger: h.Logger,
 		MeasureRoom: func() (rebuild.Room, error) {
 			space, err := h.spaceMeter.measure()
 			return rebuild.Room{AvailableSize: int64(space.AvailBytes), ReserveSize: int64(getReserveSize(space.GetSize())), StartSize: getBallastSize(space)}, err
@@ -55,7 +55,7 @@ func formatError(err error) string {
 func (h *Host) newFetchOptions(listDonors func() []string) (snapshot.FetchOptions, error) {
 	space, err := h.spaceMeter.measure()
 	return snapshot.FetchOptions{
-		HTTPClient: h.newDonorClient(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
+		FollowerID: h.getFollowerID(), HTTPClient: h.newDonorClient(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
 		DonorURLs: func() (urls []string) {
 			for _, id := range listDonors() {
 				if spec, found := h.getMembers()[id]; found {
@@ -104,6 +104,10 @@ func (r *ReplicaRuntime) findNeedyVoter(ctx context.Context) string {
 
 // serveDonor refuses while the node's own data may be errant (T4), unless the receiver can check it or an earlier process has.
 func (h *Host) serveDonor(writer http.ResponseWriter, request *http.Request) {
+	if handler := h.rebuilder.GetForwarder().Route(request); handler != nil {
+		handler.ServeHTTP(writer, request)
+		return
+	}
 	r := h.runtime.Load()
 	if r == nil || r.ctx.Err() != nil || !r.getProgress().CanDonate && !r.describeDonor().MayServe(rebuild.ParseKeptLog(request)) {
 		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)

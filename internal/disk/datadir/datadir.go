@@ -9,6 +9,7 @@
 //	discard/        truncated frames (F6)
 //	staging/        a snapshot being received, with its own log/ and storage/
 //	exports/        snapshots being sent
+//	forwarded/      links to the files of a snapshot that is being passed on
 //	quarantine/     foreign, corrupt and errant data, kept for an operator
 package datadir
 
@@ -34,6 +35,7 @@ const (
 	discardName    = "discard"
 	stagingName    = "staging"
 	exportsName    = "exports"
+	forwardedName  = "forwarded"
 	quarantineName = "quarantine"
 )
 
@@ -58,6 +60,9 @@ func (l Layout) StagingPath() string { return l.join(stagingName) }
 
 // ExportsPath returns the directory of the snapshots being sent.
 func (l Layout) ExportsPath() string { return l.join(exportsName) }
+
+// ForwardedPath returns the directory of the snapshot being passed on.
+func (l Layout) ForwardedPath() string { return l.join(forwardedName) }
 
 func (l Layout) join(names ...string) string {
 	return l.FS.PathJoin(append([]string{l.Path}, names...)...)

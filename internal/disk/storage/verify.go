@@ -22,15 +22,14 @@ import (
 // VerifyExport reads every byte that Open and later reads would use in
 // directory, checks it, and returns the directory's checkpoint. Damage gives an
 // error that wraps ErrCorrupt. It changes no file. A limiter, in bytes, paces it
-// unless it is nil.
-func VerifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error) {
-	return verifyExport(ctx, fs, directory, limiter, nil, func(string) {})
+// unless it is nil. It does not read the files in skippedNames.
+func VerifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter, skippedNames ...string) (gtid.Checkpoint, error) {
+	return verifyExport(ctx, fs, directory, limiter, skippedNames, func(string) {})
 }
 
 // VerifyExport is the function of that name for a directory of e.Export. It also
 // checks the engine's own link to a file that is damaged, which Damage then reports.
 // It fails after a repair, because a copy made before that may hold the damage.
-// It does not read the files in skippedNames.
 func (e *Engine) VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter, skippedNames ...string) (gtid.Checkpoint, error) {
 	checkpoint, err := verifyExport(ctx, e.options.FS, directory, limiter, skippedNames, func(name string) {
 		scan := verification{engine: e, ctx: ctx, limiter: limiter}

@@ -39,6 +39,10 @@ type Donor struct {
 // MayServe reports whether a receiver that keeps kept, which may be nil, can check the donor's data, or an earlier process has.
 func (d Donor) MayServe(kept *KeptLog) bool { return d.isWithin(kept) || d.isVerifiedFor(kept) }
 
+// MayForward reports whether a receiver that keeps kept may pass its snapshot on. With a kept log it may get
+// one from an unverified donor, which only that log can prove.
+func MayForward(kept *KeptLog) bool { return kept == nil }
+
 // GetCommitFor returns the base of kept if the verified commit covers it, or else 0.
 // A restarted node applies nothing until a primary has verified it, so its storage may precede that base.
 func (d Donor) GetCommitFor(kept *KeptLog) gtid.Sequence {

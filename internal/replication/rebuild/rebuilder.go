@@ -36,7 +36,9 @@ type Options struct {
 	ListDonors func() []string
 	// NewFetchOptions returns how to reach the donors of listDonors, and how to open staged storage.
 	NewFetchOptions func(listDonors func() []string) (snapshot.FetchOptions, error)
-	MeasureRoom     func() (Room, error)
+	// Forwarder, unless nil, passes on each snapshot for which MayForward holds.
+	Forwarder   *snapshot.Forwarder
+	MeasureRoom func() (Room, error)
 	// ReportRoomError gets why a snapshot cannot be received now, or nil.
 	ReportRoomError func(error)
 	Logger          *slog.Logger
@@ -56,6 +58,9 @@ func New(options Options) *Rebuilder { return &Rebuilder{options: options} }
 
 // IsFetching reports whether the node is looking for a snapshot, or receiving one.
 func (r *Rebuilder) IsFetching() bool { return r.isFetching.Load() }
+
+// GetForwarder returns Options.Forwarder.
+func (r *Rebuilder) GetForwarder() *snapshot.Forwarder { return r.options.Forwarder }
 
 // GetSnapshotCount returns the number of snapshots received.
 func (r *Rebuilder) GetSnapshotCount() uint64 { return r.snapshotCount.Load() }
@@ -82,6 +87,9 @@ func (r *Rebuilder) fetchSnapshot(ctx context.Context, selected request) ([]gtid
 			return nil, err
 		}
 		options.FS, options.Directory, options.Logger, options.ValidateCheckpoint = staging.FS, staging.Path, r.options.Logger, selected.validate
+		if options.Forwarder = r.options.Forwarder; !MayForward(selected.kept) {
+			options.Forwarder, options.FollowerID = nil, ""
+		}
 		options.HTTPClient = selected.kept.WrapClient(options.HTTPClient)
 		options.MakeRoom = func(missingSize int64) error {
 			err := selected.checkRoom(missingSize)

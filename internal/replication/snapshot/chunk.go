@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -14,7 +15,11 @@ import (
 const (
 	chunkHeaderSize = 12
 	maxChunkSize    = 256 << 10
+	// A donor that has no data yet sends keepAliveHeader at this interval. Only the requests that format version 4 lacks can get one.
+	keepAliveInterval = stallTimeout / 5
 )
+
+var keepAliveHeader = [chunkHeaderSize]byte{0xff, 0xff, 0xff, 0xff}
 
 var errCorruptChunk = errors.New("corrupt snapshot chunk")
 
@@ -28,9 +33,11 @@ func sealChunk(chunk []byte, offset int64) {
 // readChunk reads the chunk at offset into buffer and returns its data, which
 // is not empty and no longer than buffer.
 func readChunk(reader io.Reader, offset int64, buffer []byte) ([]byte, error) {
-	var header [chunkHeaderSize]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return nil, err
+	header := keepAliveHeader
+	for header == keepAliveHeader {
+		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			return nil, err
+		}
 	}
 	size := int64(binary.LittleEndian.Uint32(header[:]))
 	if size == 0 || size > int64(len(buffer)) {
@@ -44,4 +51,71 @@ func readChunk(reader io.Reader, offset int64, buffer []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: checksum mismatch at offset=%d", errCorruptChunk, offset)
 	}
 	return data, nil
+}
+
+// chunkWriter sends a stream of unknown size as chunks.
+type chunkWriter struct {
+	stream    *stream
+	bandwidth *budget
+	// chunk holds a header and the data from offset on.
+	chunk  []byte
+	offset int64
+	sentAt time.Time
+	// callCount lets keepAlive read the clock rarely.
+	callCount int
+}
+
+func newChunkWriter(response *stream, bandwidth *budget) *chunkWriter {
+	return &chunkWriter{stream: response, bandwidth: bandwidth, chunk: make([]byte, chunkHeaderSize, chunkHeaderSize+maxChunkSize), sentAt: time.Now()}
+}
+
+func (w *chunkWriter) write(data []byte) error {
+	for len(data) > 0 {
+		size := min(len(data), cap(w.chunk)-len(w.chunk))
+		if w.chunk, data = append(w.chunk, data[:size]...), data[size:]; len(w.chunk) == cap(w.chunk) {
+			if err := w.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *chunkWriter) flush() error {
+	chunk := w.chunk
+	if len(chunk) == chunkHeaderSize {
+		return nil
+	}
+	sealChunk(chunk, w.offset)
+	w.chunk, w.offset, w.sentAt = chunk[:chunkHeaderSize], w.offset+int64(len(chunk)-chunkHeaderSize), time.Now()
+	return w.stream.send(chunk, w.bandwidth)
+}
+
+// keepAlive keeps the receiver from taking a long scan without output for a stall.
+func (w *chunkWriter) keepAlive() error {
+	const callsPerCheck = 16
+	if w.callCount++; w.callCount%callsPerCheck != 0 || time.Since(w.sentAt) < keepAliveInterval {
+		return nil
+	}
+	w.sentAt = time.Now()
+	return w.stream.sendKeepAlive()
+}
+
+// chunkReader reads the verified data of a chunkWriter.
+type chunkReader struct {
+	body         io.Reader
+	offset       int64
+	buffer, data []byte
+}
+
+func (r *chunkReader) Read(output []byte) (size int, err error) {
+	if len(r.data) == 0 {
+		if r.data, err = readChunk(r.body, r.offset, r.buffer); err != nil {
+			return 0, err
+		}
+		r.offset += int64(len(r.data))
+	}
+	size = copy(output, r.data)
+	r.data = r.data[size:]
+	return size, nil
 }

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,8 +31,10 @@ type Client struct {
 	URL       string
 	ClusterID string
 	Shard     int
+	// followerID, unless empty, is the value of followerParameter.
+	followerID string
 	// observeProgress, unless nil, is called whenever bytes of a stream arrive.
-	observeProgress func()
+	observeProgress func(size int)
 }
 
 // IsDiscontinuity reports whether err means that a donor can never continue the
@@ -63,7 +66,7 @@ func (c Client) Contains(ctx context.Context, position gtid.Position) (bool, err
 
 func (c Client) readLog(ctx context.Context, sessionID string, after gtid.Position, visit func(frame.Frame) error) error {
 	query := url.Values{"after": {after.GTID.String()}, "hash": {strconv.FormatUint(after.Hash, 16)}, "session": {sessionID}}
-	err := c.readStream(ctx, logPath, query, func(body io.Reader) error {
+	err := c.readStream(ctx, logPath, query, nil, func(body io.Reader) error {
 		for reader := bufio.NewReaderSize(body, 64<<10); ; {
 			next, err := frame.Read(reader)
 			if errors.Is(err, io.EOF) {
@@ -90,19 +93,26 @@ func (c Client) readLog(ctx context.Context, sessionID string, after gtid.Positi
 func (c Client) formatURL(path string, query url.Values) string {
 	all := url.Values{"version": {strconv.Itoa(protocolVersion)}, "cluster_id": {c.ClusterID}, "shard": {strconv.Itoa(c.Shard)}}
 	shard.CurrentBuild.Encode(all)
+	if c.followerID != "" {
+		all.Set(followerParameter, c.followerID)
+	}
 	for key, values := range query {
 		all[key] = values
 	}
 	return c.URL + path + "?" + all.Encode()
 }
 
-// readStream passes a response body to read. It fails if the donor stalls.
-func (c Client) readStream(ctx context.Context, path string, query url.Values, read func(io.Reader) error) error {
+// readStream passes a response body to read. It fails if the donor stalls. With a requestBody it is a POST.
+func (c Client) readStream(ctx context.Context, path string, query url.Values, requestBody []byte, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	defer watchdog.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.formatURL(path, query), nil)
+	method := http.MethodGet
+	if requestBody != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.formatURL(path, query), bytes.NewReader(requestBody))
 	if err != nil {
 		return err
 	}
@@ -124,7 +134,7 @@ func (c Client) readStream(ctx context.Context, path string, query url.Values, r
 type watchedReader struct {
 	reader          io.Reader
 	watchdog        *time.Timer
-	observeProgress func()
+	observeProgress func(size int)
 }
 
 func (r watchedReader) Read(buffer []byte) (int, error) {
@@ -132,7 +142,7 @@ func (r watchedReader) Read(buffer []byte) (int, error) {
 	defer r.watchdog.Stop()
 	size, err := r.reader.Read(buffer)
 	if size > 0 && r.observeProgress != nil {
-		r.observeProgress()
+		r.observeProgress(size)
 	}
 	return size, err
 }

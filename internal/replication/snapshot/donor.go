@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -18,6 +20,7 @@ import (
 
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 )
@@ -66,6 +69,8 @@ type Donor struct {
 	options   DonorOptions
 	mux       *http.ServeMux
 	bandwidth *budget
+	// scanBudget paces the reads of records that are not sent.
+	scanBudget *budget
 	// ctx ends with Close, which then waits for all work.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -75,9 +80,19 @@ type Donor struct {
 	exports map[string]*export
 }
 
-// export is the donor's side of a session. Donor.mutex guards its fields.
+// export is the donor's side of a session.
 type export struct {
-	fileSizes map[string]int64
+	// These fields do not change once expiry is set. Donor.mutex guards the others.
+	fileSizes   map[string]int64
+	recordFiles []storage.RecordFile
+	// progress is nil unless a Forwarder is still receiving the files.
+	progress *progress
+	// ctx ends with the session.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isForwarded is true if the receiver forwards the snapshot.
+	isForwarded bool
+
 	// retained is the sequence after which the receiver still needs the log.
 	retained gtid.Sequence
 	// maxLogSize is the log size above which retained is ignored.
@@ -88,6 +103,22 @@ type export struct {
 	verification *verification
 }
 
+// waitFor returns once the export has part.
+func (e *export) waitFor(ctx context.Context, part Part, keepAlive func() error) error {
+	if e.progress == nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
+	return cmp.Or(e.progress.waitFor(ctx, part, keepAlive), e.ctx.Err())
+}
+
+// availability is a donor's answer to a probe that it would serve.
+type availability struct {
+	IsForwarding bool `json:"is_forwarding,omitempty"`
+}
+
 // NewDonor returns a donor, and removes the exports of an earlier process.
 func NewDonor(options DonorOptions) *Donor {
 	options.MaxTransfers = cmp.Or(options.MaxTransfers, defaultMaxTransfers)
@@ -95,11 +126,18 @@ func NewDonor(options DonorOptions) *Donor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	d := &Donor{options: options, mux: http.NewServeMux(), bandwidth: newBudget(options.Limiter), exports: map[string]*export{}}
 	d.ctx, d.stop = context.WithCancel(context.Background())
+	if d.bandwidth != nil {
+		d.scanBudget = newBudget(rate.NewLimiter(scanSpeedup*options.Limiter.Limit(), scanSpeedup*options.Limiter.Burst()))
+	}
 	d.mux.Handle("GET "+availabilityPath, jsonhttp.Handle(d.getAvailability))
 	d.mux.Handle("POST "+sessionsPath, jsonhttp.Handle(d.createSession))
 	d.mux.Handle("POST "+sessionsPath+"/{session}", jsonhttp.Handle(d.renewSession))
 	d.mux.Handle("DELETE "+sessionsPath+"/{session}", jsonhttp.Handle(d.deleteSession))
-	d.mux.Handle("POST "+sessionsPath+"/{session}/verification", jsonhttp.Handle(d.pollVerification))
+	if options.Engine != nil {
+		d.mux.Handle("POST "+sessionsPath+"/{session}/verification", jsonhttp.Handle(d.pollVerification))
+	}
+	d.mux.Handle("GET "+sessionsPath+"/{session}/record-hashes", handleStream(d.sendRecordHashes))
+	d.mux.Handle("POST "+sessionsPath+"/{session}/records", handleStream(d.sendRecords))
 	d.mux.Handle("GET "+sessionsPath+"/{session}/digest", jsonhttp.Handle(d.getDigest))
 	d.mux.Handle("GET "+sessionsPath+"/{session}/part", handleStream(d.sendPart))
 	d.mux.Handle("GET "+logPath, handleStream(d.sendLog))
@@ -109,6 +147,15 @@ func NewDonor(options DonorOptions) *Donor {
 
 // ServeHTTP implements http.Handler.
 func (d *Donor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	d.serveGuarded(writer, request, d.mux)
+}
+
+// guard returns next with the checks of ServeHTTP.
+func (d *Donor) guard(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) { d.serveGuarded(writer, request, next) }
+}
+
+func (d *Donor) serveGuarded(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 	query := request.URL.Query()
 	if query.Get("version") != strconv.Itoa(protocolVersion) || query.Get("cluster_id") != d.options.ClusterID ||
 		query.Get("shard") != strconv.Itoa(d.options.Shard) {
@@ -125,7 +172,7 @@ func (d *Donor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(d.ctx, cancel)()
-	d.mux.ServeHTTP(writer, request.WithContext(ctx))
+	next.ServeHTTP(writer, request.WithContext(ctx))
 }
 
 // RetainedSequence returns the sequence after which sessions need the log, or
@@ -169,16 +216,21 @@ func (d *Donor) startWork() bool {
 	return true
 }
 
-func (d *Donor) getAvailability(*http.Request) (struct{}, error) {
+func (d *Donor) getAvailability(request *http.Request) (availability, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return struct{}{}, d.checkCapacity()
+	return availability{}, d.checkCapacity(request)
 }
 
-// checkCapacity requires the mutex.
-func (d *Donor) checkCapacity() error {
+// checkCapacity requires the mutex. Two receivers that forward would each get half of the bandwidth, so the second must follow the first.
+func (d *Donor) checkCapacity(request *http.Request) error {
 	if len(d.exports) >= d.options.MaxTransfers {
 		return jsonhttp.Errorf(http.StatusTooManyRequests, "donor is at max_transfers=%d", d.options.MaxTransfers)
+	}
+	for _, e := range d.exports {
+		if e.isForwarded && request.URL.Query().Has(followerParameter) {
+			return jsonhttp.Errorf(http.StatusTooManyRequests, "donor has a receiver that forwards its snapshot")
+		}
 	}
 	return nil
 }
@@ -186,17 +238,23 @@ func (d *Donor) checkCapacity() error {
 func (d *Donor) createSession(request *http.Request) (Manifest, error) {
 	id := rand.Text()
 	created := &export{retained: d.options.Engine.AppliedSequence(), maxLogSize: d.options.Log.Size() + maxPinnedSize}
+	return d.startSession(request, id, created, func() (Manifest, error) { return d.exportStorage(id) })
+}
+
+// startSession adds created, whose files linkFiles puts in the session's directory.
+func (d *Donor) startSession(request *http.Request, id string, created *export, linkFiles func() (Manifest, error)) (Manifest, error) {
 	d.mutex.Lock()
-	err := d.checkCapacity()
+	err := d.checkCapacity(request)
 	if err == nil {
-		d.exports[id] = created
+		created.ctx, created.cancel = context.WithCancel(d.ctx)
+		d.exports[id], created.isForwarded = created, request.URL.Query().Has(followerParameter)
 	}
 	d.mutex.Unlock()
 	if err != nil {
 		return Manifest{}, err
 	}
 
-	manifest, err := d.exportStorage(id)
+	manifest, err := linkFiles()
 	if err = cmp.Or(err, request.Context().Err()); err != nil {
 		d.endSession(id)
 		return Manifest{}, fmt.Errorf("export snapshot: %w", err)
@@ -205,7 +263,7 @@ func (d *Donor) createSession(request *http.Request) (Manifest, error) {
 		"gtid", manifest.Checkpoint.Position().GTID.String(), "size", SumSizes(manifest.Files))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	created.fileSizes = mapSizes(manifest.Files)
+	created.fileSizes, created.recordFiles = mapSizes(manifest.Files), manifest.RecordFiles
 	created.expiry = time.AfterFunc(d.options.SessionTimeout, func() {
 		if d.startWork() {
 			defer d.work.Done()
@@ -224,6 +282,10 @@ func (d *Donor) exportStorage(id string) (manifest Manifest, err error) {
 	}
 	manifest.SessionID, manifest.Time = id, time.Now().UTC()
 	manifest.LastFrameTime = d.options.Log.ReadFrameTime(manifest.Checkpoint.Position())
+	// The receiver finds any damage itself, and until then only loses the reuse of records.
+	if recordFiles, err := storage.ListRecordFiles(d.options.FS, d.getPath(id, "")); err == nil {
+		manifest.RecordFiles = recordFiles
+	}
 	manifest.Files, err = listFiles(d.options.FS, d.getPath(id, ""), "")
 	return manifest, err
 }
@@ -265,9 +327,8 @@ func (d *Donor) deleteSession(request *http.Request) (struct{}, error) {
 	return struct{}{}, err
 }
 
-// useSession renews a session, records that its receiver has the log up to
-// spooled, and returns the sizes of its files.
-func (d *Donor) useSession(id string, spooled gtid.Sequence) (map[string]int64, error) {
+// useSession renews a session, and records that its receiver has the log up to spooled.
+func (d *Donor) useSession(id string, spooled gtid.Sequence) (*export, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	found, err := d.findExport(id)
@@ -276,7 +337,7 @@ func (d *Donor) useSession(id string, spooled gtid.Sequence) (map[string]int64, 
 	}
 	found.expiry.Reset(d.options.SessionTimeout)
 	found.retained = max(found.retained, spooled)
-	return found.fileSizes, nil
+	return found, nil
 }
 
 // findExport requires the mutex.
@@ -290,15 +351,23 @@ func (d *Donor) findExport(id string) (*export, error) {
 
 func (d *Donor) endSession(id string) {
 	d.mutex.Lock()
-	if ended := d.exports[id]; ended != nil && ended.expiry != nil {
-		ended.expiry.Stop()
-		if ended.verification != nil {
-			ended.verification.cancel()
+	if ended := d.exports[id]; ended != nil {
+		if ended.cancel(); ended.expiry != nil {
+			ended.expiry.Stop()
 		}
 	}
 	delete(d.exports, id)
 	d.mutex.Unlock()
 	d.removeDirectory(d.getPath(id, ""))
+}
+
+func (d *Donor) endSessions() {
+	d.mutex.Lock()
+	ids := slices.Collect(maps.Keys(d.exports))
+	d.mutex.Unlock()
+	for _, id := range ids {
+		d.endSession(id)
+	}
 }
 
 func (d *Donor) removeDirectory(directory string) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -13,34 +12,17 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
-	"example.com/cascade/internal/disk/wal"
-	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 )
 
 const (
-	// streamCount is how many parts travel at once. The streams hide the round
-	// trip between parts, and the stall of one connection after a loss; see
-	// journal/snapshots-and-backups.md.
-	streamCount = 32
-	// datagramStreamCount suffices on the datagram transport. More would crowd live streams out of a long link.
-	datagramStreamCount = 3
-	// A small snapshot gets small parts, so that every stream has several.
-	minPartSize    = 4 << 20
-	partsPerStream = 4
-	spoolInterval  = 250 * time.Millisecond
-	// maxUnsyncedSize bounds the spool's memory.
-	maxUnsyncedSize = 4 << 20
-	// One sync of the spool, which no segment splits, also takes at most 1/unsyncedShare of ReserveSize.
-	unsyncedShare = 8
-	// A donor that fails is waited for, from its last byte, as long as its transfer had taken, up to maxDonorWait,
-	// and for maxSessionCount sessions. Another donor has other files, and would start from nothing.
+	// A donor that fails is waited for, from its last byte, as long as another donor would need to repeat its work,
+	// up to maxDonorWait, and for maxSessionCount sessions.
 	maxDonorWait    = 15 * time.Minute
 	maxSessionCount = 8
 	// donorFileName holds the URL of the donor whose files are in the staging directory, and on a second line its last session.
@@ -50,6 +32,7 @@ const (
 var (
 	errNoRoom            = errors.New("make room for the snapshot")
 	errNoRoomBesideSpool = errors.New("continue beside the spooled log")
+	errForwarderFailed   = errors.New("receive a forwarded snapshot")
 	errRejected          = errors.New("reject the donor's checkpoint")
 )
 
@@ -63,8 +46,11 @@ type FetchOptions struct {
 	DonorURLs func() []string
 	// IsDistant, unless nil, marks the donors that are not asked while a nearer one is only busy.
 	IsDistant func(url string) bool
-	ClusterID string
-	Shard     int
+	// Forwarder, unless nil, passes the snapshot on. With FollowerID, the node's ID, Fetch also accepts the forwarded snapshot of a nearby node.
+	Forwarder  *Forwarder
+	FollowerID string
+	ClusterID  string
+	Shard      int
 	// MakeRoom, unless nil, is called with the bytes that a transfer is about to
 	// add to the disk, at its start and then repeatedly, since others may share the disk. An error
 	// at the start ends Fetch. A later one starts a new session, which empties the spool.
@@ -89,11 +75,13 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 	if options.MakeRoom == nil {
 		options.MakeRoom = func(int64) error { return nil }
 	}
+	defer options.Forwarder.startFetch()()
 	search := donorSearch{FetchOptions: options, candidates: map[string]*candidate{}, lastErr: errors.New("no donor is available")}
 	var next transfer
 	if url, sessionID := options.readStagedDonor(); slices.Contains(options.DonorURLs(), url) {
 		next.client = search.getCandidate(url).client
 		next.startedAt, next.progressAt = options.measureStagedTransfer()
+		next.repeatedShare = measureRepeatedShare(options.getStaging())
 		if sessionID != "" {
 			next.client.deleteSession(ctx, sessionID) // A crash has left it open.
 		}
@@ -113,7 +101,9 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 		if err == nil || errors.Is(err, errNoRoom) {
 			return err
 		}
-		if ctx.Err() == nil {
+		if errors.Is(err, errForwarderFailed) {
+			wakeup.Sleep(ctx, minSessionDelay) // It has probably lost its own donor, and will forward the next one's snapshot.
+		} else if ctx.Err() == nil {
 			search.recordFailure(search.getCandidate(next.client.URL), err)
 		}
 	}
@@ -125,12 +115,17 @@ type transfer struct {
 	// offer is the first session, unless it has yet to be requested.
 	offer                 offer
 	startedAt, progressAt time.Time
+	// repeatedShare is the result of measureRepeatedShare after the last session.
+	repeatedShare float64
 }
 
 // getRemainingWait returns how much longer the donor is worth waiting for.
 func (t *transfer) getRemainingWait() time.Duration {
-	return time.Until(t.progressAt.Add(min(max(t.progressAt.Sub(t.startedAt), 0), maxDonorWait)))
+	repeatedTime := time.Duration(t.repeatedShare * float64(t.progressAt.Sub(t.startedAt)))
+	return time.Until(t.progressAt.Add(min(max(repeatedTime, 0), maxDonorWait)))
 }
+
+func (o FetchOptions) getStaging() datadir.Layout { return datadir.Layout{FS: o.FS, Path: o.Directory} }
 
 // readStagedDonor returns empty strings after an error, since any choice of donor is correct.
 func (o FetchOptions) readStagedDonor() (url, sessionID string) {
@@ -141,7 +136,7 @@ func (o FetchOptions) readStagedDonor() (url, sessionID string) {
 
 // measureStagedTransfer estimates from the staged files when their transfer began, and when it last made progress.
 func (o FetchOptions) measureStagedTransfer() (startedAt, progressAt time.Time) {
-	files, _ := listFiles(o.FS, datadir.Layout{FS: o.FS, Path: o.Directory}.StoragePath(), "")
+	files, _ := listFiles(o.FS, o.getStaging().StoragePath(), "")
 	now := time.Now()
 	first, last := now.UnixNano(), int64(0)
 	for _, file := range files {
@@ -159,11 +154,14 @@ func (o FetchOptions) runTransfer(ctx context.Context, t transfer) error {
 		}
 		if err == nil {
 			if err = t.offer.use(ctx, func(ctx context.Context, _ *Session) error { return o.receiveOffer(ctx, t.offer) }); err == nil {
-				o.Logger.Info("snapshot received", "donor", t.client.URL, "duration", time.Since(t.startedAt))
+				o.Logger.Info("snapshot received", "donor", t.client.URL, "duration", time.Since(t.startedAt), "received_size", t.offer.receivedSize.Load())
 				return nil
 			}
-			o.Logger.Warn("snapshot interrupted", "donor", t.client.URL, "error", err)
-			sessionCount, t.progressAt = sessionCount+1, *t.offer.progressAt.Load()
+			o.Logger.Warn("snapshot interrupted", "donor", t.client.URL, "received_size", t.offer.receivedSize.Load(), "error", err)
+			sessionCount, t.progressAt, t.repeatedShare = sessionCount+1, *t.offer.progressAt.Load(), measureRepeatedShare(o.getStaging())
+			if len(t.offer.Forwarders) > 0 && !errors.Is(err, errNoRoom) && !errors.Is(err, storage.ErrCorrupt) {
+				return fmt.Errorf("%w: %w", errForwarderFailed, err)
+			}
 		}
 		isFinal := errors.Is(err, errNoRoom) || errors.Is(err, errRejected) || errors.Is(err, storage.ErrCorrupt) || sessionCount == maxSessionCount
 		if isFinal || t.getRemainingWait() <= 0 || !wakeup.Sleep(ctx, minSessionDelay) {
@@ -174,7 +172,7 @@ func (o FetchOptions) runTransfer(ctx context.Context, t transfer) error {
 
 func (o FetchOptions) receiveOffer(ctx context.Context, source offer) error {
 	o.Logger.Info("snapshot started", "donor", source.client.URL, "gtid", source.Checkpoint.Position().GTID.String(), "size", SumSizes(source.Files))
-	r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, session: source.Session, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize}
+	r := &receiver{Layout: o.getStaging(), session: source.Session, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize, forwarder: o.Forwarder, logger: o.Logger}
 	if err := r.receive(ctx); err != nil || source.target.Sequence == 0 {
 		return err
 	}
@@ -182,121 +180,4 @@ func (o FetchOptions) receiveOffer(ctx context.Context, source offer) error {
 		return fmt.Errorf("%w: advance its storage to position=%s: %w", errRejected, source.target, err)
 	}
 	return nil
-}
-
-// receiver writes one session to the staging directory.
-type receiver struct {
-	datadir.Layout
-	session     *Session
-	target      *Target
-	makeRoom    func(missingSize int64) error
-	reserveSize int64
-}
-
-func (r *receiver) receive(ctx context.Context) (err error) {
-	r.target, err = NewTarget(r.FS, r.StoragePath(), r.session.Files)
-	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
-		return err
-	}
-	if err := r.makeRoom(r.target.getMissingSize()); err != nil {
-		return fmt.Errorf("%w: %w", errNoRoom, err)
-	}
-	if err := fsutil.WriteFile(r.FS, r.FS.PathJoin(r.Path, donorFileName), []byte(r.session.client.URL+"\n"+r.session.SessionID)); err != nil {
-		return err
-	}
-	// RetentionSize only sizes the segments. The node purges none before storage has flushed all its frames.
-	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1, RetentionSize: r.reserveSize})
-	if err != nil {
-		return err
-	}
-	if err := spool.Reset(r.session.Checkpoint); err != nil {
-		return errors.Join(err, spool.Close())
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	filesDone := make(chan struct{})
-	group.Go(func() error {
-		defer close(filesDone)
-		return r.receiveFiles(ctx)
-	})
-	group.Go(func() error {
-		for isComplete := false; !isComplete; {
-			select {
-			case <-filesDone:
-				// The snapshot is complete with any prefix of the log, and the
-				// node's parent supplies the rest. Close reports a disk error.
-				_, _ = r.spoolLog(ctx, spool)
-				isComplete = true
-			case <-time.After(spoolInterval):
-				if err := retry(ctx, func() (bool, error) { return r.spoolLog(ctx, spool) }); err != nil {
-					return err
-				}
-			}
-			if err := r.checkRoomBesideSpool(spool); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return errors.Join(group.Wait(), spool.Sync(), spool.Close())
-}
-
-// checkRoomBesideSpool returns an error unless the disk has room for the rest of the files, and then for applying spool.
-func (r *receiver) checkRoomBesideSpool(spool *wal.Log) error {
-	unsyncedSize := int64(spool.UnsyncedSize())
-	size := spool.Size() + unsyncedSize
-	if err := r.makeRoom(r.target.getMissingSize() + unsyncedSize + min(size, r.reserveSize)); err != nil {
-		return fmt.Errorf("%w of size=%d: %w", errNoRoomBesideSpool, size, err)
-	}
-	return nil
-}
-
-// receiveFiles copies the storage and checks its own checksums, so that a
-// donor's damage does not spread.
-func (r *receiver) receiveFiles(ctx context.Context) error {
-	concurrency := streamCount
-	if r.session.isDatagram.Load() {
-		concurrency = datagramStreamCount
-	}
-	partSize := min(max(SumSizes(r.session.Files)/int64(concurrency*partsPerStream), minPartSize), MaxPartSize)
-	parts := Split(r.session.Files, partSize/maxChunkSize*maxChunkSize)
-	err := RunStreams(ctx, concurrency, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
-	if err != nil {
-		return err
-	}
-	_, err = storage.VerifyExport(ctx, r.FS, r.StoragePath(), nil)
-	return err
-}
-
-func (r *receiver) spoolLog(ctx context.Context, spool *wal.Log) (hasProgress bool, err error) {
-	syncSize := min(cmp.Or(r.reserveSize/unsyncedShare, maxUnsyncedSize), maxUnsyncedSize)
-	err = r.session.client.readLog(ctx, r.session.SessionID, spool.Last(), func(next frame.Frame) error {
-		if err := spool.Append(next); err != nil {
-			return err
-		}
-		if hasProgress = true; int64(spool.UnsyncedSize()) > syncSize {
-			return errors.Join(spool.Sync(), spool.Maintain(0), r.checkRoomBesideSpool(spool))
-		}
-		return nil
-	})
-	return hasProgress, err
-}
-
-// receivePart keeps the bytes of part that are on disk if the donor has the
-// same. A name proves nothing: each donor numbers its own files, and an
-// interrupted transfer leaves holes.
-func (r *receiver) receivePart(ctx context.Context, part Part) error {
-	old, actual, err := r.target.ReadOldPrefix(part)
-	if err != nil {
-		return err
-	}
-	if old.Size > 0 {
-		expected, err := r.session.GetDigest(ctx, old)
-		if err != nil {
-			return err
-		}
-		if actual == expected {
-			part = part.skip(old.Size)
-		}
-	}
-	return r.target.WritePart(part, func(output io.Writer) error { return r.session.CopyPart(ctx, part, output) })
 }

@@ -10,6 +10,8 @@
 //	DELETE /v1/snapshot/sessions/ID
 //	GET    /v1/snapshot/sessions/ID/part?name=&offset=&size=  checksummed chunks
 //	GET    /v1/snapshot/sessions/ID/digest?(the same)         SHA-256
+//	GET    /v1/snapshot/sessions/ID/record-hashes?name=       chunks: a hash of each record, then the file's SHA-256
+//	POST   /v1/snapshot/sessions/ID/records?name=             a bitmap of records -> chunks: those records
 //	POST   /v1/snapshot/sessions/ID/verification              whether the export is verified yet
 //	GET    /v1/log?after=GTID&hash=[&session=ID]              the committed frames so far
 package snapshot
@@ -19,6 +21,7 @@ import (
 	"regexp"
 	"time"
 
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -45,6 +48,10 @@ type Manifest struct {
 	// LastFrameTime is the time of the frame at Checkpoint, or zero if the donor's log lacks that frame.
 	LastFrameTime time.Time `json:"last_frame_time,omitzero"`
 	Files         []File    `json:"files"`
+	// RecordFiles describes some of Files, oldest first. Donors of format version 4 send none.
+	RecordFiles []storage.RecordFile `json:"record_files,omitempty"`
+	// Forwarders lists the nodes through which the snapshot comes, the donor's first receiver first.
+	Forwarders []string `json:"forwarders,omitempty"`
 }
 
 // File is one file of an export.
@@ -60,6 +67,13 @@ type File struct {
 func (m Manifest) validate() error {
 	if !namePattern.MatchString(m.SessionID) {
 		return fmt.Errorf("invalid manifest with session_id=%.200q", m.SessionID)
+	}
+	sizes := mapSizes(m.Files)
+	for _, file := range m.RecordFiles {
+		if size, isListed := sizes[file.Name]; !isListed || size != file.Size || size == 0 {
+			return fmt.Errorf("invalid record file with name=%.200q and size=%d", file.Name, file.Size)
+		}
+		delete(sizes, file.Name)
 	}
 	return validateFiles(m.Files)
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// probeInterval separates two probes of a donor that has refused.
 	probeInterval = 500 * time.Millisecond
+	// followerProbeInterval replaces it for a follower, since each link of a chain forms after the previous one.
+	followerProbeInterval = 50 * time.Millisecond
 	// rankTimeout is how long an available donor waits for the probes of better ones.
 	rankTimeout = 2 * time.Second
 	// An export that has taken exportHedgeDelay goes on, but lets two more start.
@@ -47,7 +49,11 @@ type candidate struct {
 	// changedAt is the start of phase. An idle donor is probed from retryAt.
 	changedAt, retryAt time.Time
 	// isBusy is true if its last answer was that it serves other receivers.
-	isBusy       bool
+	isBusy bool
+	// isForwarding is true if its last answer offered the snapshot that it is receiving.
+	isForwarding bool
+	// isFallback is true if it is not asked while a nearby donor is only busy.
+	isFallback   bool
 	failureCount int
 	delays       backoff.BackOff
 	warnings     rate.Sometimes
@@ -60,6 +66,8 @@ type offer struct {
 	*Session
 	// target is the result of validateSession.
 	target gtid.Position
+	// availability is all that a probe returns.
+	availability
 }
 
 // response ends a probe or an export of donor.
@@ -84,19 +92,47 @@ func (s *donorSearch) getCandidate(url string) *candidate {
 			delays:   wakeup.NewBackoff(minSessionDelay, maxSessionDelay),
 			warnings: rate.Sometimes{Interval: warningInterval},
 		}
+		if !s.isDistant(s.candidates[url]) {
+			s.candidates[url].client.followerID = s.FollowerID
+		}
 	}
 	return s.candidates[url]
+}
+
+func (s *donorSearch) isDistant(donor *candidate) bool {
+	return s.IsDistant != nil && s.IsDistant(donor.client.URL)
 }
 
 // rankCandidates puts the donors whose sessions have failed last, and otherwise the donor of the staged files first.
 func (s *donorSearch) rankCandidates(stagedURL string) (ranked []*candidate) {
 	urls := s.DonorURLs()
+	// A nearby donor that is listed after a distant one is not known to be ahead of this node, and may be about to fetch a snapshot too.
+	isAfterDistant := false
+	for _, url := range urls {
+		donor := s.getCandidate(url)
+		isAfterDistant = isAfterDistant || s.isDistant(donor)
+		donor.isFallback = s.isDistant(donor) || s.FollowerID != "" && isAfterDistant && !donor.isForwarding && url != stagedURL
+	}
 	index := max(slices.Index(urls, stagedURL), 0)
 	for _, url := range slices.Concat(urls[index:], urls[:index]) {
 		ranked = append(ranked, s.getCandidate(url))
 	}
 	slices.SortStableFunc(ranked, func(a, b *candidate) int { return a.failureCount - b.failureCount })
+	if s.FollowerID != "" {
+		slices.SortStableFunc(ranked, func(a, b *candidate) int { return s.getFollowerRank(a) - s.getFollowerRank(b) })
+	}
 	return ranked
+}
+
+// getFollowerRank puts the fallbacks last, behind the nearby donors that may turn out to be forwarding.
+func (s *donorSearch) getFollowerRank(donor *candidate) int {
+	switch {
+	case !donor.isFallback && (donor.isForwarding || donor.failureCount == 0):
+		return 0
+	case donor.phase == phaseProbing && !s.isDistant(donor):
+		return 1
+	}
+	return 2
 }
 
 // findOffer returns the first offer, which the caller must close, or an error once ctx has ended.
@@ -123,13 +159,20 @@ func (s *donorSearch) findOffer(ctx context.Context) (offer, error) {
 		donor.phase = phaseIdle
 	}
 	stagedURL, _ := s.readStagedDonor()
-	for ticker, isProbeDue := time.Tick(probeInterval), true; ; {
+	interval := probeInterval
+	if s.FollowerID != "" {
+		interval = followerProbeInterval
+	}
+	for ticker, isProbeDue := time.Tick(interval), true; ; {
 		ranked := s.rankCandidates(stagedURL)
+		isNearbyBusy := s.isNearbyBusy(ranked)
 		for _, donor := range ranked {
-			if isProbeDue && donor.phase == phaseIdle && !time.Now().Before(donor.retryAt) {
+			mayForwardNow := isNearbyBusy && donor.phase == phaseAvailable && donor.isFallback && !s.isDistant(donor)
+			if isProbeDue && (donor.phase == phaseIdle || mayForwardNow) && !time.Now().Before(donor.retryAt) {
 				startRequest(donor, phaseProbing, s.probeDonor)
 			}
 		}
+		ranked = s.rankCandidates(stagedURL)
 		for donor := s.chooseExporter(ranked); donor != nil; donor = s.chooseExporter(ranked) {
 			startRequest(donor, phaseExporting, func(ctx context.Context, client Client) (offer, error) {
 				return s.requestOffer(ctx, client, callTimeout)
@@ -152,14 +195,18 @@ func (s *donorSearch) findOffer(ctx context.Context) (offer, error) {
 	}
 }
 
+func (s *donorSearch) isNearbyBusy(ranked []*candidate) bool {
+	return slices.ContainsFunc(ranked, func(donor *candidate) bool {
+		return donor.phase != phaseExporting && donor.isBusy && !s.isDistant(donor)
+	})
+}
+
 // chooseExporter returns the donor to ask for an export now, or nil.
 func (s *donorSearch) chooseExporter(ranked []*candidate) *candidate {
-	isDistant := func(donor *candidate) bool { return s.IsDistant != nil && s.IsDistant(donor.client.URL) }
-	recentCount, overdueCount, isNearbyBusy := 0, 0, false
+	recentCount, overdueCount, isNearbyBusy := 0, 0, s.isNearbyBusy(ranked)
 	for _, donor := range ranked {
 		switch {
 		case donor.phase != phaseExporting:
-			isNearbyBusy = isNearbyBusy || donor.isBusy && !isDistant(donor)
 		case time.Since(donor.changedAt) < exportHedgeDelay:
 			recentCount++
 		default:
@@ -172,7 +219,7 @@ func (s *donorSearch) chooseExporter(ranked []*candidate) *candidate {
 	hasBetterProbe := false
 	for _, donor := range ranked {
 		hasBetterProbe = hasBetterProbe || donor.phase == phaseProbing
-		if donor.phase == phaseAvailable && (!hasBetterProbe || time.Since(donor.changedAt) >= rankTimeout) && (!isNearbyBusy || !isDistant(donor)) {
+		if donor.phase == phaseAvailable && (!hasBetterProbe || time.Since(donor.changedAt) >= rankTimeout) && (!isNearbyBusy || !donor.isFallback) {
 			return donor
 		}
 	}
@@ -183,11 +230,13 @@ func (s *donorSearch) handleResponse(next response) {
 	donor := next.donor
 	refusal, isRefusal := errors.AsType[*jsonhttp.Error](next.err)
 	donor.isBusy = isRefusal && refusal.StatusCode == http.StatusTooManyRequests
-	switch {
+	switch donor.isForwarding = next.offer.IsForwarding; {
 	case next.err == nil:
 		donor.setPhase(phaseAvailable)
-	case donor.phase == phaseProbing:
-		donor.setPhase(phaseIdle)
+	case donor.phase == phaseProbing, donor.isBusy && donor.client.followerID != "":
+		if donor.setPhase(phaseIdle); s.isDistant(donor) && s.FollowerID != "" {
+			donor.retryAt = time.Now().Add(probeInterval)
+		}
 		s.lastErr = next.err
 		donor.warnings.Do(func() {
 			s.Logger.Warn("a donor is not available for a snapshot", "donor", donor.client.URL, "error", next.err)
@@ -210,9 +259,9 @@ func (s *donorSearch) recordFailure(donor *candidate, err error) {
 func (s *donorSearch) probeDonor(ctx context.Context, client Client) (offer, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	_, err := call[struct{}](ctx, client, http.MethodGet, availabilityPath, nil)
+	answer, err := call[availability](ctx, client, http.MethodGet, availabilityPath, nil)
 	if refusal, found := errors.AsType[*jsonhttp.Error](err); err == nil || found && refusal.StatusCode == http.StatusNotFound { // An earlier build lacks the path.
-		return offer{}, nil
+		return offer{availability: answer}, nil
 	}
 	return offer{}, fmt.Errorf("probe donor=%s: %w", client.URL, err)
 }
@@ -228,5 +277,5 @@ func (o FetchOptions) requestOffer(ctx context.Context, client Client, exportTim
 		client.deleteSession(ctx, session.SessionID)
 		return offer{}, fmt.Errorf("%w: %w", errRejected, err)
 	}
-	return offer{session, target}, nil
+	return offer{Session: session, target: target}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -78,26 +79,33 @@ func (s *stream) send(data []byte, bandwidth *budget) error {
 	return nil
 }
 
-// openPart returns the part that request names, and its exported file.
-func (d *Donor) openPart(request *http.Request) (vfs.File, Part, error) {
+func (s *stream) sendKeepAlive() error {
+	if err := s.send(keepAliveHeader[:], nil); err != nil {
+		return err
+	}
+	return http.NewResponseController(s.writer).Flush()
+}
+
+// openPart returns the part that request names, with its exported file and its session.
+func (d *Donor) openPart(request *http.Request) (vfs.File, Part, *export, error) {
 	id, query := request.PathValue("session"), request.URL.Query()
-	fileSizes, err := d.useSession(id, 0)
+	session, err := d.useSession(id, 0)
 	if err != nil {
-		return nil, Part{}, err
+		return nil, Part{}, nil, err
 	}
 	offset, offsetErr := strconv.ParseUint(query.Get("offset"), 10, 62)
 	size, sizeErr := strconv.ParseUint(query.Get("size"), 10, 62)
 	part := Part{query.Get("name"), int64(offset), int64(size)}
-	if offsetErr != nil || sizeErr != nil || size == 0 || size > MaxPartSize || part.Offset+part.Size > fileSizes[part.Name] {
-		return nil, Part{}, jsonhttp.Errorf(http.StatusBadRequest,
+	if offsetErr != nil || sizeErr != nil || size == 0 || size > MaxPartSize || part.Offset+part.Size > session.fileSizes[part.Name] {
+		return nil, Part{}, nil, jsonhttp.Errorf(http.StatusBadRequest,
 			"name=%.200q offset=%.32q size=%.32q is not a part of the snapshot", part.Name, query.Get("offset"), query.Get("size"))
 	}
 	file, err := d.options.FS.Open(d.getPath(id, part.Name), vfs.SequentialReadsOption)
-	return file, part, err
+	return file, part, session, err
 }
 
 func (d *Donor) sendPart(response *stream, request *http.Request) error {
-	file, part, err := d.openPart(request)
+	file, part, session, err := d.openPart(request)
 	if err != nil {
 		return err
 	}
@@ -106,6 +114,9 @@ func (d *Donor) sendPart(response *stream, request *http.Request) error {
 	buffer := make([]byte, chunkHeaderSize+min(maxChunkSize, part.Size))
 	for sentSize := int64(0); sentSize < part.Size; sentSize += maxChunkSize {
 		chunk := buffer[:chunkHeaderSize+min(maxChunkSize, part.Size-sentSize)]
+		if err := session.waitFor(response.ctx, Part{part.Name, part.Offset + sentSize, int64(len(chunk) - chunkHeaderSize)}, response.sendKeepAlive); err != nil {
+			return err
+		}
 		if _, err := io.ReadFull(contents, chunk[chunkHeaderSize:]); err != nil {
 			return err
 		}
@@ -113,30 +124,35 @@ func (d *Donor) sendPart(response *stream, request *http.Request) error {
 		if err := response.send(chunk, d.bandwidth); err != nil {
 			return err
 		}
+		if session.progress != nil { // The next chunk may be late, and the receiver needs all of this one.
+			_ = http.NewResponseController(response.writer).Flush() // The next write reports an error.
+		}
 	}
 	return nil
 }
 
 func (d *Donor) getDigest(request *http.Request) (string, error) {
-	file, part, err := d.openPart(request)
+	file, part, session, err := d.openPart(request)
 	if err != nil {
 		return "", err
 	}
 	defer file.Close()
+	if err := session.waitFor(request.Context(), part, func() error { return nil }); err != nil {
+		return "", err
+	}
 	return part.computeDigest(file)
 }
 
 // sendLog sends the frames that were committed when the request arrived (C4).
 func (d *Donor) sendLog(response *stream, request *http.Request) error {
 	query := request.URL.Query()
-	id, gtidErr := gtid.Parse(query.Get("after"))
-	hash, hashErr := strconv.ParseUint(query.Get("hash"), 16, 64)
-	if err := errors.Join(gtidErr, hashErr); err != nil {
-		return jsonhttp.Errorf(http.StatusBadRequest, "parse log position: %v", err)
+	after, err := parsePosition(query)
+	if err != nil {
+		return err
 	}
 	bandwidth := d.bandwidth
 	if session := query.Get("session"); session != "" {
-		if _, err := d.useSession(session, id.Sequence); err != nil {
+		if _, err := d.useSession(session, after.Sequence); err != nil {
 			return err
 		}
 		// A spool is a live stream: a budget could keep it behind for ever.
@@ -146,8 +162,21 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 	if d.options.GetSavedCommit != nil {
 		commit = max(commit, d.options.GetSavedCommit(request))
 	}
-	commit = min(commit, d.options.Log.Last().Sequence)
-	cursor, err := d.openCursor(gtid.Position{GTID: id, Hash: hash}, commit)
+	return sendFrames(response, d.options.Log, after, min(commit, d.options.Log.Last().Sequence), bandwidth)
+}
+
+func parsePosition(query url.Values) (gtid.Position, error) {
+	id, gtidErr := gtid.Parse(query.Get("after"))
+	hash, hashErr := strconv.ParseUint(query.Get("hash"), 16, 64)
+	if err := errors.Join(gtidErr, hashErr); err != nil {
+		return gtid.Position{}, jsonhttp.Errorf(http.StatusBadRequest, "parse log position: %v", err)
+	}
+	return gtid.Position{GTID: id, Hash: hash}, nil
+}
+
+// sendFrames sends the frames of log from after to commit.
+func sendFrames(response *stream, log *wal.Log, after gtid.Position, commit gtid.Sequence, bandwidth *budget) error {
+	cursor, err := openCursor(log, after, commit)
 	if err != nil {
 		return err
 	}
@@ -170,16 +199,16 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 }
 
 // openCursor returns a cursor at after, if the history up to commit holds it.
-func (d *Donor) openCursor(after gtid.Position, commit gtid.Sequence) (*wal.Cursor, error) {
-	history := d.options.Log.History().Prefix(commit)
+func openCursor(log *wal.Log, after gtid.Position, commit gtid.Sequence) (*wal.Cursor, error) {
+	history := log.History().Prefix(commit)
 	if after.Sequence > commit && history.MayReach(after.GTID) {
 		return nil, jsonhttp.Errorf(http.StatusServiceUnavailable, "donor has committed gtid=%s, which is behind position=%s", history.Last(), after)
 	}
 	diverged := jsonhttp.Errorf(http.StatusConflict, "position=%s is not in the donor's history, which ends at gtid=%s", after, history.Last())
-	if after.Sequence > commit || !d.options.Log.History().MayContain(after.GTID) {
+	if after.Sequence > commit || !log.History().MayContain(after.GTID) {
 		return nil, diverged
 	}
-	cursor, err := d.options.Log.NewCursor(after.Sequence)
+	cursor, err := log.NewCursor(after.Sequence)
 	switch {
 	case errors.Is(err, wal.ErrPurged):
 		return nil, jsonhttp.Errorf(http.StatusGone, "%v", err)

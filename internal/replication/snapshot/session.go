@@ -36,11 +36,30 @@ type Session struct {
 	client Client
 	// progressAt is when the last bytes of a part, or the last digest, arrived.
 	progressAt atomic.Pointer[time.Time]
+	// receivedSize counts the bytes of all streams but the log's.
+	receivedSize atomic.Int64
 	// isDatagram is true if the donor is reached over the datagram transport.
 	isDatagram atomic.Bool
 }
 
 func (s *Session) recordProgress() { s.progressAt.Store(new(time.Now())) }
+
+// observeClient returns a client whose streams count as progress.
+func (s *Session) observeClient() Client {
+	client := s.client
+	client.observeProgress = func(size int) {
+		s.recordProgress()
+		s.receivedSize.Add(int64(size))
+	}
+	return client
+}
+
+// readChunks passes read the data of the session's stream at path.
+func (s *Session) readChunks(ctx context.Context, path string, query url.Values, requestBody []byte, read func(io.Reader) error) error {
+	return s.observeClient().readStream(ctx, s.getPath()+path, query, requestBody, func(body io.Reader) error {
+		return read(&chunkReader{body: body, buffer: make([]byte, maxChunkSize)})
+	})
+}
 
 // WithSession has the donor export its storage, and keeps that export until use returns.
 func (c Client) WithSession(ctx context.Context, use func(context.Context, *Session) error) error {
@@ -120,11 +139,10 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 		return nil
 	}
 	buffer := make([]byte, min(maxChunkSize, part.Size))
-	client := s.client
-	client.observeProgress = s.recordProgress
+	client := s.observeClient()
 	var writeErr error
 	err := retry(ctx, func() (hasProgress bool, err error) {
-		err = client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), func(body io.Reader) error {
+		err = client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), nil, func(body io.Reader) error {
 			for part.Size > 0 {
 				data, err := readChunk(body, part.Offset, buffer[:min(maxChunkSize, part.Size)])
 				if err != nil {

@@ -23,7 +23,6 @@ const (
 
 // verification is a donor's check of one export against storage's own checksums.
 type verification struct {
-	cancel context.CancelFunc
 	// err is set before done is closed.
 	done chan struct{}
 	err  error
@@ -83,11 +82,10 @@ func (d *Donor) startVerification(id string, skippedNames []string) (*verificati
 	if shared := d.options.Limiter; shared != nil {
 		limiter = rate.NewLimiter(shared.Limit(), shared.Burst())
 	}
-	ctx, cancel := context.WithCancel(d.ctx)
-	started := &verification{cancel: cancel, done: make(chan struct{})}
+	started := &verification{done: make(chan struct{})}
 	d.work.Go(func() {
 		defer close(started.done)
-		_, started.err = d.options.Engine.VerifyExport(ctx, d.getPath(id, ""), limiter, skippedNames...)
+		_, started.err = d.options.Engine.VerifyExport(found.ctx, d.getPath(id, ""), limiter, skippedNames...)
 	})
 	found.verification = started
 	return started, nil

@@ -25,6 +25,8 @@ type parentSearch struct {
 	successorAwaitedUntil time.Duration
 	// rebuilding lists the nodes that have said that they fetch a snapshot.
 	rebuilding []string
+	// isPurgeConfirmed is true once a pass over all nodes has ended with purged.
+	isPurgeConfirmed bool
 	// failedPassCount counts the passes over all nodes. The next one starts at nextPassAt.
 	failedPassCount int
 	nextPassAt      time.Duration
@@ -67,7 +69,20 @@ func (u *Upstream) continueSearch(now time.Duration, view UpstreamView) (isPurge
 	}
 	s.tried, s.nextPassAt = nil, now+returnInterval
 	s.failedPassCount++
-	return len(s.purged) > 0 && !s.awaitsRegionSnapshot(now, view)
+	s.isPurgeConfirmed = len(s.purged) > 0
+	return s.isPurgeConfirmed && (s.canFollowSnapshot(view) || !s.awaitsRegionSnapshot(now, view))
+}
+
+// canFollowSnapshot reports whether a reader that needs a snapshot can get it from a node above it, while that receives it (T6).
+func (s *parentSearch) canFollowSnapshot(view UpstreamView) bool {
+	return s.isPurgeConfirmed && view.ForwardsSnapshots && !view.IsVoter && slices.ContainsFunc(view.Peers, func(peer shard.Peer) bool {
+		return view.isAboveInRegion(peer) && slices.Contains(s.rebuilding, peer.ID)
+	})
+}
+
+func (t UpstreamView) isAboveInRegion(peer shard.Peer) bool {
+	rank := t.getParentRank(peer)
+	return rank == rankNearbyRelay || rank == rankPrecedingReader
 }
 
 func (s *parentSearch) awaitNode(id string, until time.Duration) {
@@ -92,7 +107,6 @@ func (s *parentSearch) awaitsRegionSnapshot(now time.Duration, view UpstreamView
 		return slices.Contains(s.rebuilding, peer.ID) && view.isPlannedDescendant(peer)
 	})
 	return !hasNearbyDonor && !isNeededByDescendant && now-s.purgedAt < maxRegionSnapshotWait && slices.ContainsFunc(view.Peers, func(peer shard.Peer) bool {
-		rank := view.getParentRank(peer)
-		return (rank == rankNearbyRelay || rank == rankPrecedingReader) && now < s.awaitedUntil[peer.ID] && !view.isPlannedDescendant(peer)
+		return view.isAboveInRegion(peer) && now < s.awaitedUntil[peer.ID] && !view.isPlannedDescendant(peer)
 	})
 }

@@ -61,8 +61,8 @@ func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot 
 	for index := len(u.candidateStreams) - 1; index >= 0; index-- {
 		u.expireCandidateStream(now, u.candidateStreams[index], isWorking, view)
 	}
-	if len(u.candidateStreams) > 0 {
-		return false
+	if isFollowing := u.search.canFollowSnapshot(view); isFollowing || len(u.candidateStreams) > 0 {
+		return isFollowing
 	}
 	isOnPlan := u.current != nil && u.current.Source == u.planned && !u.current.isSilent(now)
 	isSearchDue := !isWorking && u.shouldSearch(now, view)
@@ -210,12 +210,14 @@ func (u *Upstream) recordFailure(s *stream, reason string) {
 }
 
 // RankDonors orders the sources of a snapshot. Those known to be ahead of this
-// node precede all others, whose snapshots may be no newer than its data.
+// node, or to forward a snapshot, precede all others, whose snapshots may be no newer than its data.
 func (u *Upstream) RankDonors(view UpstreamView) []string {
 	donors := view.rankDonors(u.options.Random)
-	slices.SortStableFunc(donors, func(a, b string) int {
-		return compareBools(slices.Contains(u.search.purged, b), slices.Contains(u.search.purged, a))
-	})
+	canFollow := u.search.canFollowSnapshot(view)
+	isAhead := func(id string) bool {
+		return slices.Contains(u.search.purged, id) || canFollow && slices.Contains(u.search.rebuilding, id)
+	}
+	slices.SortStableFunc(donors, func(a, b string) int { return compareBools(isAhead(b), isAhead(a)) })
 	return donors
 }
 

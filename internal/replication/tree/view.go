@@ -23,6 +23,8 @@ type UpstreamView struct {
 	IsVerified bool
 	// CanChain is true if every node supports ModeChained.
 	CanChain bool
+	// ForwardsSnapshots is true if every node passes on the snapshot that it is receiving.
+	ForwardsSnapshots bool
 	// TickClock is the clock at the last tick.
 	TickClock Instant
 	// LinkAllowance is what a timeout adds for the measured round trips to the voters (F9).
