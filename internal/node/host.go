@@ -153,6 +153,7 @@ func (h *Host) serve(ctx context.Context) (err error) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
+	defer h.rebuilder.GetForwarder().Close()
 	h.Network.ExpectServers(h.findServers)
 	goroutines.Go(func() { h.followControllerGroup(background) })
 	h.followStore(background, &goroutines)

@@ -24,6 +24,8 @@ const (
 	phasePlanning phase = iota
 	phaseApplying
 	phaseChecking
+	// phaseCopying is phaseChecking while new nodes catch up.
+	phaseCopying
 )
 
 // limitHealthAge returns how old each node's health may be in a phase of request. A re-parent
@@ -33,6 +35,8 @@ func limitHealthAge(request adminapi.Request, current phase, shards fleet) func(
 		isVoter := func(id string) bool { return shards[node.Shard].Layout.Nodes[id].Role == shard.RoleVoter }
 		isMoved := slices.Contains(request.Nodes, node.ID)
 		switch {
+		case current == phaseCopying && !slices.ContainsFunc(request.ListMembers(), func(member topology.NodeSpec) bool { return member.ID == node.ID }):
+			return monitoredHealthAge // Every shard may be in this phase for hours.
 		case !planner.GetOperation(request).MovesOnlyNamedNodes,
 			current == phasePlanning && (isMoved || node.ID == request.To),
 			current != phaseChecking && isVoter(node.ID) && slices.ContainsFunc(request.Nodes, isVoter):

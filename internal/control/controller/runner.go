@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// maxConcurrentSteps limits the shards that one operation changes at a time.
+	// maxConcurrentSteps limits the shards that one operation changes at a time. A step that waits for a copy does not count.
 	maxConcurrentSteps = 8
 	// progressInterval limits how often an operation's progress is stored.
 	progressInterval = 250 * time.Millisecond
@@ -58,6 +59,9 @@ type execution struct {
 	request   adminapi.Request
 	startedAt time.Time
 	sequence  int64
+
+	// stepSlots is held by each step that counts towards maxConcurrentSteps.
+	stepSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	steps []adminapi.Step
@@ -115,15 +119,17 @@ func (e *execution) runSteps(ctx context.Context) {
 	stepContext, cancel := context.WithDeadline(ctx, e.startedAt.Add(e.request.GetTimeout()))
 	defer cancel()
 	var group errgroup.Group
-	if !planner.GetOperation(e.request).StartsAllSteps {
-		group.SetLimit(maxConcurrentSteps)
+	if e.stepSlots = semaphore.NewWeighted(maxConcurrentSteps); planner.GetOperation(e.request).StartsAllSteps {
+		e.stepSlots = semaphore.NewWeighted(int64(len(e.steps)))
 	}
 	for index, step := range slices.Clone(e.steps) {
 		if step.State == adminapi.StateSucceeded || step.State == adminapi.StateFailed {
 			continue
 		}
+		task := &task{execution: e, index: index, step: step}
+		task.acquireSlot(stepContext)
 		group.Go(func() error {
-			task := &task{execution: e, index: index, step: step}
+			defer task.releaseSlot()
 			err := stepContext.Err()
 			if err == nil {
 				task.step.State = adminapi.StateRunning

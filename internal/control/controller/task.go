@@ -26,8 +26,21 @@ type task struct {
 	*execution
 	index int
 	// step is the task's own copy, which publish shares.
-	step  adminapi.Step
-	phase phase
+	step    adminapi.Step
+	phase   phase
+	hasSlot bool
+}
+
+// acquireSlot returns without one only if ctx has ended, after which the task changes nothing.
+func (t *task) acquireSlot(ctx context.Context) {
+	t.hasSlot = t.hasSlot || t.stepSlots.Acquire(ctx, 1) == nil
+}
+
+func (t *task) releaseSlot() {
+	if t.hasSlot {
+		t.stepSlots.Release(1)
+	}
+	t.hasSlot = false
 }
 
 func (t *task) run(ctx context.Context) error {
@@ -42,6 +55,12 @@ func (t *task) run(ctx context.Context) error {
 		if t.phase = phaseApplying; runner.IsChecking() {
 			t.phase = phaseChecking
 			wakeup.Sleep(ctx, firstCheckDelay)
+		}
+		if runner.IsWaitingForCopy() {
+			t.phase = phaseCopying
+			t.releaseSlot()
+		} else {
+			t.acquireSlot(ctx)
 		}
 		if err := t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
 			return t.advanceStage(ctx, runner, shard)

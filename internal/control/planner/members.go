@@ -102,6 +102,7 @@ func buildAddition(members []topology.NodeSpec) Stage {
 		return nil
 	})
 	stage.describePending = waitForNodes(matchMembers(members), Shard.describePendingNode)
+	stage.waitsForCopy = true
 	return stage
 }
 

@@ -21,6 +21,8 @@ type Stage struct {
 	checkRequest    func(before, after Shard) error
 	chooseSuccessor func(shard Shard) (string, error)
 	describePending func(shard Shard) (string, error)
+	// waitsForCopy is true if nodes may need a copy of the whole shard before the stage is complete.
+	waitsForCopy bool
 }
 
 // Progress says what a stage still needs. It is zero once the stage is complete.

@@ -66,6 +66,9 @@ func (r *StageRunner) IsDone() bool { return len(r.stages) == 0 }
 // IsChecking reports whether the present stage's layout is stored.
 func (r *StageRunner) IsChecking() bool { return r.isChecking }
 
+// IsWaitingForCopy reports whether the present phase only waits for new nodes, which may take hours.
+func (r *StageRunner) IsWaitingForCopy() bool { return r.isChecking && r.stages[0].waitsForCopy }
+
 // CompletePhase starts the next phase.
 func (r *StageRunner) CompletePhase() {
 	if r.isChecking {
