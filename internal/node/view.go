@@ -38,6 +38,11 @@ func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 	view := f.filter.GetView()
 	status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = view.Record.StoreID, view.Plan.LayoutRevision, f.filter.RestoredStoreID
 	status.Unfenced, status.MinIssueTimes, status.AdmittedKeys = view.Unfenced, view.MinIssueTimes, view.AdmittedKeys
+	for _, member := range view.Nodes {
+		if member.IsSpare {
+			status.SpareMembers = append(status.SpareMembers, member)
+		}
+	}
 	status.PrimaryRegion = view.Plan.PrimaryRegion
 }
 

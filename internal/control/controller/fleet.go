@@ -20,7 +20,7 @@ type fleet = map[int]topology.Shard
 // gives the members in the cluster file, which bootstrap and recovery start from.
 type fleetReader struct {
 	store *metadata.Store
-	// listed holds the nodes that the cluster file gives to each shard, and configured those with the spare nodes that report a shard.
+	// listed holds the nodes that the cluster file gives to each shard, and configured those with the spare nodes that are known to have a shard.
 	listed     fleet
 	configured atomic.Pointer[fleet]
 	// latest is the result of the last successful readAll.
@@ -43,15 +43,13 @@ func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader
 
 func (r *fleetReader) getConfigured() fleet { return *r.configured.Load() }
 
-// setAssignedSpares counts each spare node that has reported a shard as one of the cluster file, so that a recovery finds its log.
-func (r *fleetReader) setAssignedSpares(spares []planner.Spare) {
+// setAssignedSpares counts spares as nodes of the cluster file, so that a recovery finds their logs, or knows that it lacks them.
+func (r *fleetReader) setAssignedSpares(spares []topology.NodeSpec) {
 	configured := maps.Clone(r.listed)
-	for _, spare := range spares {
-		if node, isAssigned := spare.GetAssignedNode(); isAssigned {
-			if stored, found := configured[node.Shard]; found {
-				stored.Layout = stored.Layout.Clone()
-				stored.Layout.Nodes[node.ID], configured[node.Shard] = node, stored
-			}
+	for _, node := range spares {
+		if stored, found := configured[node.Shard]; found {
+			stored.Layout = stored.Layout.Clone()
+			stored.Layout.Nodes[node.ID], configured[node.Shard] = node, stored
 		}
 	}
 	r.configured.Store(&configured)
@@ -62,7 +60,7 @@ func ConvertNode(node config.Node) topology.NodeSpec {
 	return topology.NodeSpec{
 		ID: node.ID, Shard: node.Shard, Role: node.Role, Host: node.Host, Zone: node.Zone, Region: node.Region,
 		ClientAddress: node.Client.Address, PeerAddress: node.Peer.Address, AdminAddress: node.Admin.Address,
-		Promotable: node.Role == shard.RoleVoter && !node.NeverPrimary,
+		Promotable: node.Role == shard.RoleVoter && !node.NeverPrimary, IsSpare: node.Shard == config.NoShard,
 	}
 }
 

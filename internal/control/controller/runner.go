@@ -81,6 +81,7 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 		return
 	}
 	e := &execution{controller: c, request: operation.Request, startedAt: operation.StartedAt, sequence: operation.Sequence, steps: operation.Steps}
+	c.discoverSpareMembers(ctx, operation.Request)
 	stepsDone := make(chan struct{})
 	go func() {
 		defer close(stepsDone)

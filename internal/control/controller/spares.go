@@ -61,8 +61,20 @@ func (c *controller) pollSpares(ctx context.Context) []planner.Spare {
 	c.spares.mutex.Lock()
 	defer c.spares.mutex.Unlock()
 	c.spares.spares = spares
-	c.fleet.setAssignedSpares(spares)
 	return slices.Clone(spares)
+}
+
+// discoverSpareMembers precedes a request that may start from the cluster file, which does not say where the spare nodes belong.
+func (c *controller) discoverSpareMembers(ctx context.Context, request adminapi.Request) {
+	if len(c.Cluster.SpareNodes) == 0 || !getProcedure(request).pollsUnreachable {
+		return
+	}
+	var view planner.SpareView
+	var polls sync.WaitGroup
+	polls.Go(func() { view.Spares = c.pollSpares(ctx) })
+	view.Shards = c.observer.observe(ctx, c.fleet.getLatest(), maxHealthAge)
+	polls.Wait()
+	c.fleet.setAssignedSpares(view.ListAssignedSpares())
 }
 
 // buildSpareView returns the planner's view of the spare nodes, and of shards.
@@ -98,6 +110,7 @@ func (c *controller) watchSpares(ctx context.Context) {
 	for isRunning := len(c.Cluster.SpareNodes) > 0; isRunning; isRunning = wakeup.Sleep(ctx, monitorInterval) {
 		spares := c.pollSpares(ctx)
 		view := c.buildSpareView(c.observer.observe(ctx, c.fleet.getLatest(), monitoredHealthAge))
+		c.fleet.setAssignedSpares(view.ListAssignedSpares())
 		view.AbsentSince = view.TrackAbsences()
 		c.spares.mutex.Lock()
 		c.spares.absentSince = view.AbsentSince

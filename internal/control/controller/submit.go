@@ -28,9 +28,7 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 		return adminapi.Operation{}, jsonhttp.Errorf(http.StatusBadRequest, "invalid request: %v", err)
 	}
 	operation := adminapi.Operation{Request: request, Actor: actor, Summary: request.String(), StartedAt: time.Now(), State: adminapi.StatePlanned}
-	if getProcedure(request).pollsUnreachable {
-		c.pollSpares(ctx) // Without the store, only they know their shards.
-	}
+	c.discoverSpareMembers(ctx, request)
 	var err error
 	for {
 		var stored fleet

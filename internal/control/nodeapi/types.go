@@ -75,6 +75,8 @@ type NodeStatus struct {
 	Unfenced      map[string]topology.NodeSpec `json:"unfenced,omitempty"`
 	MinIssueTimes map[string]int64             `json:"min_issue_times,omitempty"`
 	AdmittedKeys  map[string][]string          `json:"admitted_keys,omitempty"`
+	// SpareMembers are the members of that layout whose shard the cluster file does not give.
+	SpareMembers []topology.NodeSpec `json:"spare_members,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
 	// SignedRecoveryEpoch is the epoch of Route.SignedRecovery, with which the node fences voters of earlier histories.

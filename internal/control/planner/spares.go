@@ -21,15 +21,6 @@ type Spare struct {
 	Status    nodeapi.SpareStatus
 }
 
-// GetAssignedNode returns the node in the shard and role that it last reported. One that has read no layout counts as a reader.
-func (s Spare) GetAssignedNode() (node topology.NodeSpec, isAssigned bool) {
-	if node = s.Node; s.Status.Assignment != nil {
-		node.Shard, node.Role = s.Status.Assignment.Shard, cmp.Or(s.Status.Role, shard.RoleReader)
-		node.Promotable = s.Status.Promotable && node.Role == shard.RoleVoter
-	}
-	return node, s.Status.Assignment != nil
-}
-
 // SpareView is what the planner knows about the whole fleet when it uses spare nodes.
 type SpareView struct {
 	// Shards must have been read after Spares were polled.
@@ -84,6 +75,31 @@ func (s Shard) hasContact(id string) bool {
 func (v SpareView) isOverdue(shard Shard, id string) bool {
 	since, isAbsent := v.AbsentSince[id]
 	return isAbsent && !shard.hasContact(id) && v.Now.Sub(since) >= v.ReplaceAfter
+}
+
+// ListAssignedSpares returns the spare nodes that have a shard by their own report, or else by the saved layout of any node.
+// One that has read no layout counts as a reader.
+func (v SpareView) ListAssignedSpares() (assigned []topology.NodeSpec) {
+	reported := make(map[string]topology.NodeSpec)
+	for _, s := range v.Shards {
+		for _, node := range s.Layout.ListNodes() {
+			for _, member := range s.Health[node.ID].Status.SpareMembers {
+				if member.Shard = s.ID; reported[member.ID].Role != shard.RoleVoter { // A recovery must assume that it still votes.
+					reported[member.ID] = member
+				}
+			}
+		}
+	}
+	for _, spare := range v.Spares {
+		node, member := spare.Node, reported[spare.Node.ID]
+		if status := spare.Status; status.Assignment != nil {
+			member.Shard, member.Role, member.Promotable = status.Assignment.Shard, cmp.Or(status.Role, shard.RoleReader), status.Promotable
+		}
+		if node.Shard, node.Role, node.Promotable = member.Shard, member.Role, member.Promotable && member.Role == shard.RoleVoter; node.Role != "" {
+			assigned = append(assigned, node)
+		}
+	}
+	return assigned
 }
 
 // FindShardOf returns the shard that has node id as a member.

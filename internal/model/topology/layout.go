@@ -29,6 +29,8 @@ type NodeSpec struct {
 	Promotable bool `json:"promotable,omitempty"`
 	// NeverPrimary marks a former voter that was not promotable, and will not be as a voter again.
 	NeverPrimary bool `json:"never_primary,omitempty"`
+	// IsSpare marks a node that the cluster file lists without a shard.
+	IsSpare bool `json:"is_spare,omitempty"`
 	// Drained keeps the primary role, the ack set, children and clients away.
 	Drained bool `json:"drained,omitempty"`
 }
