@@ -71,6 +71,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Balances that are read from the disk](cold-reads.md)
 - [A budget for the whole process](memory-budget.md)
 - [Snapshots and backups](snapshots-and-backups.md)
+- [Copies that survive their donor, and flow down a chain](copies.md)
 - [Backups that cost what changed, and notice damage](backup-audits.md)
 - [The commit and the end of the log in `log/synced`](sealed-commit.md)
 - [The epoch table](epoch-table.md)

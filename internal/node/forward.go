@@ -27,7 +27,11 @@ func (h *Host) newForwarder() *snapshot.Forwarder {
 }
 
 // getFollowerID returns the node's ID if it takes the snapshot that a nearby one is receiving, or else "". Nodes of format version 4 forward none.
+// A reader that is still in the ack set waits for no other node, since writes may be waiting for it.
 func (h *Host) getFollowerID() string {
+	if r := h.runtime.Load(); r != nil && r.getProgress().IsVoter {
+		return ""
+	}
 	if view := h.view.Load(); view == nil || view.Plan.FormatVersion < shard.FormatVersion5 || h.getRole() != shard.RoleReader {
 		return ""
 	}
