@@ -106,7 +106,7 @@ func (f RecordFile) scan(contents io.ReaderAt, readSize int, skipsDamage bool, v
 	scanner := bufio.NewScanner(io.NewSectionReader(contents, offset, f.Size-offset))
 	scanner.Buffer(make([]byte, readSize), frame.MaxPayloadSize+checksumSize+1)
 	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
-		for skippedSize := 0; skippedSize < len(data); skippedSize++ {
+		for skippedSize := range data {
 			rest := data[skippedSize:]
 			if kind := writeset.Kind(rest[0]); kind == writeset.PutRecord || kind == writeset.PutTimedRecord {
 				var write writeset.Write
