@@ -8,6 +8,8 @@
 #
 # The experiments are the scenarios of cascade bench, and:
 #   stalls    steady, while the primary's process, its disk and two voters in turn stall for 200 ms
+#   pauses    steady, while the primary is stopped for 300 ms every 2.3 s. With --winner-event primary_lost,
+#             epoch_established or failover, the next voter that logs that event is stopped too.
 #   bad-link  steady, while the link between the primary and one voter is cut for 3 s at a time
 #   uncached  steady, while the nodes' files are evicted from the page cache every second
 #   cold      that scenario, beside a continuous backup
@@ -19,6 +21,7 @@ source "$(dirname "$0")/common.sh"
 data=required experiment=steady binary=cascade topology=voters rule=majority relay_parent=auto secure=false
 memory_budget=4GiB log_retention=64GiB primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
 payment_retention=0s gateway=false shards=1 settings=''
+winner_event=''
 parse_options "$@"
 [[ $gateway == false || $secure == true ]] || fail "--gateway true needs --secure true"
 create_data_directory "$data"
@@ -56,6 +59,27 @@ inject_stalls() {
 		inject_fault slow-disk "$primary" --freeze && sleep 0.2 && inject_fault slow-disk "$primary" && sleep 1
 		kill -STOP "${voter_pids[@]:0:2}" && sleep 0.2 && kill -CONT "${voter_pids[@]:0:2}"
 		[[ ! -e $data/done ]] || return 0
+	done
+}
+
+inject_pauses() {
+	local -A pid_by_id
+	local id stopped_pids log_descriptor line
+	for id in $(list_nodes role 'primary|voter' id); do pid_by_id[$id]=$(list_nodes id "$id" pid); done
+	sleep 8 # A process counts as starved for its first 10 s.
+	while sleep 2 && [[ ! -e $data/done ]]; do
+		exec {log_descriptor}< <(exec timeout 0.5 tail --quiet --lines 0 --follow "$data"/cluster/logs/s0-*.log)
+		stopped_pids=("$(list_nodes role primary pid)")
+		kill -STOP "${stopped_pids[0]}"
+		while [[ $winner_event && ${#stopped_pids[@]} == 1 ]] && read -ru "$log_descriptor" line; do
+			if [[ $line =~ msg=$winner_event\ id=([^ ]+) ]]; then
+				stopped_pids+=("${pid_by_id[${BASH_REMATCH[1]}]}")
+				kill -STOP "${stopped_pids[1]}"
+			fi
+		done
+		sleep 0.3
+		kill -CONT "${stopped_pids[@]}"
+		exec {log_descriptor}<&-
 	done
 }
 
@@ -149,6 +173,7 @@ fi
 
 case $experiment in
 stalls) run_with_faults inject_stalls ;;
+pauses) run_with_faults inject_pauses ;;
 bad-link) run_with_faults inject_bad_link ;;
 uncached) run_with_faults evict_page_cache ;;
 restart) run_with_faults inject_restarts ;;
