@@ -22,3 +22,6 @@ This only routes requests. A group that is wrong about it is an old store, which
 in which the survivors may be readers, and only a voter could contradict a record. Now any node that follows a later store of another group does.
 
 **Measured** on real processes with TLS, on a machine at load 50, from the command to its end: 8.0 and 8.6 s for one shard, and 9.9 s for two. The return of the control took 0.1 s, under payments.
+
+**A missing guard.** A tester (a model) named the wrong region as stopped on a healthy cluster. No primary moved, but the standby took the control with its empty store, and a drain and the audit log were gone.
+A takeover is now refused while every shard has a primary, or while the group in charge has a working store.

@@ -42,6 +42,7 @@ func TestRegionFailoverKeepsWritesOfThirdRegionAndRestartsNoSurvivor(t *testing.
 	t.Parallel()
 	h := startStandbyRegions(t, 2)
 	h.expectRefusal(failoverToEast, "although --confirm-stopped names it")
+	h.expectRefusal("failover-region east --accept-data-loss --confirm-stopped west", "every shard has a working primary")
 	h.check(h.Partition([]string{"east"}, []string{"home", "west"}))
 	const key = "b" // Its slot is in shard 0.
 	h.writeKey(key)
@@ -82,7 +83,10 @@ func TestRegionFailoverKeepsWritesOfThirdRegionAndRestartsNoSurvivor(t *testing.
 func TestControlReturnsHomeAndFailsOverAgain(t *testing.T) {
 	t.Parallel()
 	h := startStandbyRegions(t, 1)
-	h.check(h.PowerLoss("home"))
+	h.check(h.PowerLoss(homeVoterIDs...))
+	h.waitForOutage()
+	h.expectRefusal(failoverToEast, "controller=c1 is in charge")
+	h.check(h.PowerLoss("c1"))
 	h.run(failoverToEast)
 	h.writeKey("first")
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -31,8 +32,7 @@ func (c *controller) checkInCharge() error {
 	case group == nil:
 		return errors.New("the controller has not polled the nodes yet")
 	case *group != c.group:
-		return fmt.Errorf("controller=%s stands by, since the nodes follow controllers=%v; if those are lost, see `cascade failover-region --help`",
-			c.self.ID, c.listControllerIDs(*group))
+		return c.describeStandby(*group)
 	}
 	return nil
 }
@@ -49,10 +49,43 @@ func (c *controller) checkAddressee(request adminapi.Request) error {
 	if !isRecovery(request) || request.Region == "" {
 		return c.checkInCharge()
 	}
+	if request.Kind == adminapi.KindFailoverRegion && c.checkInCharge() == nil {
+		return nil
+	}
 	if group := c.clusterFile.GetControllerGroup(request.Region); group != c.group {
 		return fmt.Errorf("region=%.64q needs one of controllers=%v", request.Region, c.listControllerIDs(group))
 	}
 	return nil
+}
+
+// checkTakeover refuses a region's failover that would replace a working store by this group's, and so lose drains, pins and the audit log.
+func (c *controller) checkTakeover(ctx context.Context, request adminapi.Request, shards []planner.Shard, isForced bool) error {
+	group, isKnown := planner.FindGroupInCharge(shards)
+	if request.Kind != adminapi.KindFailoverRegion || !isKnown || group == c.group {
+		return nil
+	}
+	if !isForced {
+		return fmt.Errorf("every shard has a working primary; use `cascade move-region`, or `cascade recover-store --region %s` if only the controllers are lost", request.Region)
+	}
+	for _, probe := range c.probeControllers(ctx, c.clusterFile.SelectControllerGroup(group).Controllers) {
+		if probe.Error == "" {
+			return fmt.Errorf("controller=%s is in charge, and has a working store; send the command there with --controller, or stop it", probe.ID)
+		}
+	}
+	return nil
+}
+
+// checkStillInCharge tells a refusal that an outdated store has caused from any other, before the next poll would.
+func (c *controller) checkStillInCharge(request adminapi.Request, shards []planner.Shard) error {
+	if group, isKnown := planner.FindGroupInCharge(shards); isKnown && group != c.group && !isRecovery(request) {
+		return c.describeStandby(group)
+	}
+	return nil
+}
+
+func (c *controller) describeStandby(groupInCharge string) error {
+	return fmt.Errorf("controller=%s stands by, since the nodes follow controllers=%v; if those are lost, see `cascade failover-region --help`",
+		c.self.ID, c.listControllerIDs(groupInCharge))
 }
 
 // requireCharge serves handle only in the group in charge.

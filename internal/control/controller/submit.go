@@ -39,6 +39,9 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 		if shards, err = c.observeRequestedShards(ctx, request, stored); err == nil {
 			operation.Steps, err = c.planSteps(ctx, request, shards, stored)
 		}
+		if standbyErr := c.checkStillInCharge(request, shards); err != nil && standbyErr != nil {
+			return operation, standbyErr
+		}
 		isTransient := err != nil && slices.ContainsFunc(shards, planner.Shard.IsInTransition)
 		if !isTransient || time.Since(operation.StartedAt) > planner.RefusalTimeout || !wakeup.Sleep(ctx, maxHealthAge) {
 			break
@@ -132,6 +135,9 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 	}
 	if len(refusals) > 0 {
 		return steps, planner.JoinErrors(refusals)
+	}
+	if err := c.checkTakeover(ctx, request, shards, len(shardsToFence) > 0); err != nil {
+		return steps, err
 	}
 	_, err := c.probeHiddenPrimaries(ctx, shardsToFence...) // The step waits for the nodes that do not answer.
 	return steps, err
