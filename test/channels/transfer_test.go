@@ -45,7 +45,8 @@ func TestPaymentsBetweenShardsOutlastAStoppedDestination(t *testing.T) {
 	h.expect("GET "+cat+"account", "114")
 
 	// The source's next primary finishes the payments, without the client.
-	h.check(h.Kill(h.getPrimary(0)))
+	killed := h.getPrimary(0)
+	h.check(h.Kill(killed))
 	h.check(h.StartProcesses(h.listVoters(1)...))
 	h.waitForReply("GET "+ann+"account", "53")
 	h.waitForChannels(0, isSettled)
@@ -61,4 +62,7 @@ func TestPaymentsBetweenShardsOutlastAStoppedDestination(t *testing.T) {
 			t.Errorf("the feeds have count=%d payments with status=%s, expected %d:\n%s", count, step, expectedCount, feeds)
 		}
 	}
+	h.check(h.StartProcesses(killed))
+	h.check(h.WaitUntilHealthy(h.ctx))
+	checkStreamAuthorization(t, h)
 }

@@ -193,6 +193,21 @@ func TestRoutesChangeOnlyWithPrimaryOrMembers(t *testing.T) {
 	}
 }
 
+func TestRoutesTellOtherShardsOfRevokedCertificates(t *testing.T) {
+	_, store, _ := startStore(t)
+	nextRoutes := collect(t, watchRoutes(store))
+	createShard(t, store, "first")
+	layout := must(store.ReadShard(t.Context(), 0)).Layout
+	layout.Nodes["a"], layout.AdmittedKeys = topology.NodeSpec{ID: "a", Role: shard.RoleVoter}, map[string][]string{"a": {"new"}}
+	if err := store.SwapLayout(t.Context(), 0, layout); err != nil {
+		t.Fatal(err)
+	}
+	route := nextRoutes(func(routes *topology.Routes) bool { return len(routes.Shards[0].Admissions) > 0 }).Shards[0]
+	if !route.AcceptsVoter("a", network.Certificate{KeyID: "new"}) || route.AcceptsVoter("a", network.Certificate{KeyID: "leaked"}) || route.AcceptsVoter("removed", network.Certificate{}) {
+		t.Errorf("route=%+v, expected that it accepts only the new key of node a", route)
+	}
+}
+
 func TestWatchesFollowRebuiltStore(t *testing.T) {
 	cluster, store, stop := startStore(t)
 	nextView, nextRoutes := collect(t, watchFirstShard(store)), collect(t, watchRoutes(store))
