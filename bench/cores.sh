@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures the processor time of five voters that emulate neither links nor disks. delayproxy gives each
-# pair of them a round trip of 1 ms. Install it with: go -C bench install ./delayproxy
+# pair of them a round trip of 1 ms, and they get the dev cluster's GOMAXPROCS.
+# Install delayproxy with: go -C bench install ./delayproxy
 #
 #   cores.sh --data DIRECTORY [--binary cascade] [--proxy delayproxy] [--base-port 7000] [--settings 'KEY=VALUE ...']
 #            [--node-cores LIST] [--client-cores LIST] [-- flags of cascade bench]
@@ -26,7 +27,7 @@ for id in c1 c2 c3; do
 	start_process "$id" "$client_cores" "$binary" controller --config "$cluster_file" --id "$id"
 done
 for id in s0-voter{1..5}; do
-	start_process "$id" "$node_cores" "$binary" node --config "$cluster_file" --id "$id"
+	GOMAXPROCS=${GOMAXPROCS:-8} start_process "$id" "$node_cores" "$binary" node --config "$cluster_file" --id "$id"
 done
 wait_until "$binary" bootstrap --dir "$data/cluster"
 taskset -c "$client_cores" "$binary" bench --dir "$data/cluster" --rate 40000 "${extra_arguments[@]}"

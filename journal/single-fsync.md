@@ -45,3 +45,6 @@ With this setting, damage to the header of the newest segment also hides the sea
 Random faults almost never tore a batch and kept its record: 600 seeds with power losses in the middle of syncs dropped none. A fault that keeps only each file's last write made it common.
 1,500 seeds then dropped 71 batches, and all passed. Seven ended blocked by a torn batch beside a destroyed disk. The first version of that fault kept part of a sector, which no disk does, and the log rightly took it for damage.
 Eight mutants break the rule, and each fails a test.
+
+One of 1,200 further seeds failed the new check of P4. Three voters were torn, a fourth had the frame, and the fifth had a forged one under the same GTID. The shard waited, as it must, since either may be the
+committed one. The check had counted the fourth voter's copy, and now counts no log that conflicts with another.

@@ -153,10 +153,14 @@ func (n *node) isErrant() bool {
 	return p != nil && n.checker.hasErrantFrame(p.log.Last())
 }
 
-// isNeededButInDoubt reports whether revocation needs n, although its log has
-// a GTID that another log has under another hash. One is errant, and nobody can tell which.
+// isNeededButInDoubt reports whether revocation needs n, although its log conflicts with another.
 func (s *simulation) isNeededButInDoubt(n *node) bool {
-	return !s.canElectWithout(n) && slices.ContainsFunc(s.nodes, func(other *node) bool {
+	return !s.canElectWithout(n) && s.hasConflictingLog(n)
+}
+
+// hasConflictingLog reports whether the log of n has a GTID that another log has under another hash. One is errant, and nobody can tell which.
+func (s *simulation) hasConflictingLog(n *node) bool {
+	return slices.ContainsFunc(s.nodes, func(other *node) bool {
 		if n.getRunningProcess() == nil || other.getRunningProcess() == nil || !n.isErrant() && !other.isErrant() {
 			return false
 		}

@@ -92,7 +92,7 @@ func (s *simulation) isBlockedByTornBatch() bool {
 		return false
 	}
 	isSound := func(n *node, member durability.Member) bool {
-		return !n.isDead && n.lastBooted != nil && !n.isErrant() && n.canAnswerFor(member)
+		return !n.isDead && n.lastBooted != nil && !n.isErrant() && !s.hasConflictingLog(n) && n.canAnswerFor(member)
 	}
 	var doubtful []*node
 	hasSilentMember := false
