@@ -116,7 +116,7 @@ func (e *Elector) GetHeartbeat() Heartbeat {
 
 // ObserveHeartbeat takes a sign of life of the promised epoch's leader.
 func (e *Elector) ObserveHeartbeat(v *View, heartbeat Heartbeat) {
-	if heartbeat.RequestsFailover {
+	if heartbeat.RequestsFailover || e.lacksOverdueFrame(v) {
 		e.ObserveLeaderLost()
 		return
 	}

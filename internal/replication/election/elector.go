@@ -30,6 +30,7 @@ type Elector struct {
 	backoff      Backoff
 
 	detector Detector
+	overdue  overdueFrame
 	// lastTimeout is the last one of a primary whose epoch had committed, or 0.
 	lastTimeout time.Duration
 	health      Health
@@ -92,7 +93,7 @@ func (e *Elector) Tick(v *View, elapsed time.Duration, service Service) (actions
 	}
 	e.health.ObservePenalty(v.Now, e.GetPenalty(v.Now, v.NeedsSnapshot, v.Commit, v.GetApplied()))
 	if v.IsLeading {
-		e.tickLeader(v, running, service, &actions)
+		e.tickLeader(v, running, elapsed-running, service, &actions)
 	}
 	return actions
 }
@@ -117,7 +118,7 @@ func (e *Elector) ObserveEpoch(epoch gtid.Epoch) { e.highestEpoch = max(e.highes
 // ObservePromise ends all that belongs to the epochs below a new promise.
 func (e *Elector) ObservePromise(v *View) {
 	e.campaign, e.vote, e.leader = nil, Vote{}, leaderState{}
-	e.preVotes, e.abandonedRequest = PreVotes{}, nil
+	e.preVotes, e.abandonedRequest, e.overdue = PreVotes{}, nil, overdueFrame{}
 	e.backoff++
 	e.detector.Expire()
 	e.ObserveCandidate(v)

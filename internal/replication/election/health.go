@@ -18,6 +18,9 @@ const (
 	HealthyDuration = 2 * RecoveryDuration
 	// loadWindow is the time over which a machine's load is averaged.
 	loadWindow = 3 * time.Second
+	// Stalls that follow each other within starvationWindow add up. One counts for at most maxStarvationStep.
+	starvationWindow  = 100 * time.Millisecond
+	maxStarvationStep = 15 * time.Millisecond
 )
 
 // CandidatePenalty says why a voter would be a bad primary. Lower is better.
@@ -65,6 +68,7 @@ type Health struct {
 	service           Service
 	syncLag, applyLag LagMeter
 	stalledShare      rate
+	starvedShare      rate
 	penalizedUntil    [PenaltyUnusable + 1]time.Duration
 	healthyUntil      time.Duration
 	wasHealthy        bool
@@ -84,6 +88,16 @@ func (h *Health) ObserveStorage(now time.Duration, commit, applied gtid.Sequence
 // Tick reports that elapsed has passed, of which the process did not run for stalled.
 func (h *Health) Tick(elapsed, stalled time.Duration) {
 	h.stalledShare.add(float64(stalled), elapsed, loadWindow)
+	if stalled < max(minStall, elapsed/2) {
+		stalled = 0 // A timer can be that late on a machine with capacity to spare.
+	}
+	h.starvedShare.add(float64(min(stalled, maxStarvationStep)), elapsed, starvationWindow)
+}
+
+// GetStarvation returns how much of the last starvationWindow the process has lost to short stalls. Each is
+// too short for the failure detector, but together they cut the primary's capacity, and its clients queue.
+func (h *Health) GetStarvation() time.Duration {
+	return time.Duration(h.starvedShare * rate(starvationWindow))
 }
 
 // Latency is how long the slowest steps of a payment take on one voter, apart from its wait behind other requests.
@@ -108,12 +122,15 @@ func (h *Health) GetLatency(now, roundTrip time.Duration, isSyncOptional bool) L
 	return latency
 }
 
-// GetLastSyncLag returns how long the last frames that the voter has synced waited for that.
-func (h *Health) GetLastSyncLag() time.Duration { return h.syncLag.latest }
+// GetSyncLag returns how long the last frames that the voter has synced waited for that, or the next have waited if that is longer.
+func (h *Health) GetSyncLag(now time.Duration) time.Duration {
+	return max(h.syncLag.latest, h.syncLag.getAge(now))
+}
 
 // Describe returns the parts of GetLatency, for an event.
 func (h *Health) Describe(now time.Duration) string {
-	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s unusable=%t", h.syncLag.getAge(now), h.applyLag.Get(now), h.service.ReadLatency, h.service.IsUnusable)
+	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s starvation=%s unusable=%t",
+		h.syncLag.getAge(now), h.applyLag.Get(now), h.service.ReadLatency, h.GetStarvation(), h.service.IsUnusable)
 }
 
 // GetCondition returns what the voter tells the others.

@@ -27,11 +27,11 @@ func (e *Elector) getLatency(v *View) Latency {
 	if v.IsLeading {
 		roundTrip = min(roundTrip, e.roundTrips.GetDuration(now))
 	}
-	return e.health.GetLatency(now, roundTrip, configuration.IsPrimaryOptional)
+	return e.health.GetLatency(now, max(roundTrip, e.health.GetStarvation()), configuration.IsPrimaryOptional)
 }
 
 func (e *Elector) pingMembers(v *View, actions *Actions) {
-	ping := &Ping{SentAt: v.getExactTime()}
+	ping := &Ping{SentAt: v.getExactTime(), Overdue: e.findOverdueFrame(v)}
 	for _, member := range v.Membership.Current.AckSet {
 		if member.ID != v.getID() {
 			e.roundTrips.RecordPing(member.ID, ping.SentAt)
@@ -42,8 +42,11 @@ func (e *Elector) pingMembers(v *View, actions *Actions) {
 
 // HandlePing answers, and makes a voter measure its own links for as long as its leader does.
 func (e *Elector) HandlePing(v *View, from string, ping Ping) (actions Actions) {
-	latency := max(e.getLatency(v).GetMax(), e.health.GetLastSyncLag()) // An idle disk is as slow as its last sync.
+	latency := max(e.getLatency(v).GetMax(), e.health.GetSyncLag(v.getExactTime())) // An idle disk is as slow as its last sync.
 	actions.send(&Pong{SentAt: ping.SentAt, Latency: latency, IsInSlowWrite: e.disk.IsInSlowWrite(v.Now)}, from)
+	if from == v.Leader && ping.Overdue != nil {
+		e.observeOverdueFrame(v, *ping.Overdue)
+	}
 	if from == v.Leader && e.ping.TryAcquire(v.Now, timerResolution) {
 		e.pingMembers(v, &actions)
 	}

@@ -47,14 +47,14 @@ func (e *Elector) StartLeading(now time.Duration) {
 func (e *Elector) ObserveWrite(now time.Duration) { e.leader.busyUntil = now + busyDuration }
 
 // tickLeader measures the leader, and then acts on chooseStepDown.
-func (e *Elector) tickLeader(v *View, elapsed time.Duration, service Service, actions *Actions) {
+func (e *Elector) tickLeader(v *View, elapsed, stalled time.Duration, service Service, actions *Actions) {
 	l, leadership := &e.leader, v.GetLeadership()
 	if service.HasBulkLoad {
 		l.bulkLoadUntil = v.Now + busyDuration
 	}
 	limit, wait := e.getLatencyLimit(v), l.quorum.GetWait(v.Now)
 	latency := l.slowness.Tick(elapsed, limit, Performance{
-		Latency: e.getLatency(v), CommitWait: l.quorum.GetPendingWait(v.Now), Commit: v.Commit, ProcessorTime: service.ProcessorTime,
+		Latency: e.getLatency(v), CommitWait: l.quorum.GetPendingWait(v.Now), Commit: v.Commit, ProcessorTime: service.ProcessorTime, Stalled: stalled,
 	})
 	l.quorum.Tick(v.Now, elapsed, func(since time.Duration) bool { return e.hasQuorumAnswered(v, leadership, since) })
 	if slices.ContainsFunc(leadership.Followers, func(f Follower) bool { return f.Synced > 0 && f.Penalty == PenaltyNone && f.IsReachable }) {
@@ -73,7 +73,7 @@ func (e *Elector) tickLeader(v *View, elapsed time.Duration, service Service, ac
 	}
 	isDelayed := wait > limit/2 || l.quorum.GetSilence() >= limit/HeartbeatsPerTimeout ||
 		v.hasRegionRule() && l.quorum.GetSilence() >= l.timeout/HeartbeatsPerTimeout
-	if (isDelayed || e.highestEpoch > v.PromisedEpoch || l.slowness.IsSuspected()) && l.ping.TryAcquire(v.Now, min(l.timeout/2, requestInterval)) {
+	if (isDelayed || e.highestEpoch > v.PromisedEpoch || l.slowness.IsSuspected()) && l.ping.TryAcquire(v.Now, min(l.timeout/2, requestInterval)) || l.slowness.IsCommitOverdue() {
 		e.pingMembers(v, actions)
 	}
 	if e.awaitsSlowWrites(v, leadership) {

@@ -41,7 +41,11 @@ type Unreachable struct {
 }
 
 // Ping measures a round trip while the primary or an election seems slow (F8, F9).
-type Ping struct{ SentAt time.Duration }
+type Ping struct {
+	SentAt time.Duration
+	// Overdue is set by a primary whose commits have fallen behind. A voter with a working link has received that frame.
+	Overdue *gtid.GTID `cbor:",omitempty"`
+}
 
 // Pong answers a Ping.
 type Pong struct {

@@ -9,6 +9,7 @@ import (
 // QuorumMonitor measures how long a leader waits for its followers (F7).
 type QuorumMonitor struct {
 	commitLag, roundLag LagMeter
+	uncommitted         Backlog
 	// silence began after the tick at answeredAt. It leaves out the leader's own stalls.
 	silence, answeredAt time.Duration
 }
@@ -16,6 +17,7 @@ type QuorumMonitor struct {
 // Observe takes the end of the log and the newest round, and how much of each the followers have answered.
 func (q *QuorumMonitor) Observe(now time.Duration, last, commit gtid.Sequence, round, confirmedRound uint64) {
 	q.commitLag.Observe(now, uint64(last), uint64(commit))
+	q.uncommitted.Observe(now, uint64(last), uint64(commit))
 	q.roundLag.Observe(now, round, confirmedRound)
 }
 
@@ -31,12 +33,12 @@ func (q *QuorumMonitor) ResetSilence() { q.silence = 0 }
 
 // GetWait returns how long a commit or a confirmation takes now.
 func (q *QuorumMonitor) GetWait(now time.Duration) time.Duration {
-	return max(q.commitLag.Get(now), q.roundLag.Get(now))
+	return max(q.commitLag.Get(now), q.roundLag.Get(now), q.uncommitted.GetAge(now))
 }
 
 // GetPendingWait is GetWait without those that have ended, so that one slow commit counts once.
 func (q *QuorumMonitor) GetPendingWait(now time.Duration) time.Duration {
-	return max(q.commitLag.getAge(now), q.roundLag.getAge(now))
+	return max(q.commitLag.getAge(now), q.roundLag.getAge(now), q.uncommitted.GetAge(now))
 }
 
 // GetSilence returns how long the leader has waited without hearing a quorum.

@@ -65,6 +65,14 @@ func (r *RoundTrips) GetReportedLatency(id string) time.Duration {
 	return Unavailable
 }
 
+// GetReportAge returns the most time that can have passed since node id measured its GetReportedLatency.
+func (r *RoundTrips) GetReportAge(id string, now time.Duration) time.Duration {
+	if l := r.links[id]; l != nil {
+		return now - l.answeredAt + l.latest
+	}
+	return Unavailable
+}
+
 // GetDuration returns how long the series has lasted, or 0 if there is none.
 func (r *RoundTrips) GetDuration(now time.Duration) time.Duration {
 	if r.links == nil {

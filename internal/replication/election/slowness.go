@@ -29,6 +29,8 @@ type Performance struct {
 	CommitWait    time.Duration
 	Commit        gtid.Sequence
 	ProcessorTime time.Duration
+	// Stalled is the time since the last tick in which the primary did not run.
+	Stalled time.Duration
 }
 
 // SlownessMonitor decides when a primary has been slow for long enough to give up its role (F8).
@@ -41,6 +43,8 @@ type SlownessMonitor struct {
 	// rampDuration is the part of slowDuration from the present slow period, which began at leaderDuration slowSince, that was not discounted.
 	rampDuration, slowSince time.Duration
 	usage, throughput       rateMeter
+	// hasBeenFast is set once the primary has been fast for RecoveryDuration.
+	hasBeenFast, isCommitOverdue bool
 }
 
 // Restart keeps the primary for at least minLeaderDuration.
@@ -51,25 +55,28 @@ func (s *SlownessMonitor) Restart(minLeaderDuration time.Duration) {
 // Tick reports that the primary has run for elapsed. It returns the latency that counts, which is slow above timeout.
 func (s *SlownessMonitor) Tick(elapsed, timeout time.Duration, p Performance) (latency time.Duration) {
 	s.leaderDuration += elapsed
-	s.usage.observe(int64(p.ProcessorTime), elapsed)
-	s.throughput.observe(int64(p.Commit), elapsed)
+	s.usage.observe(int64(p.ProcessorTime), elapsed+p.Stalled)
+	s.throughput.observe(int64(p.Commit), elapsed+p.Stalled)
 	// Lossy links pass pings, but too few frames. A queue at the usual throughput only shows more demand.
-	if latency = p.Latency.GetMax(); s.throughput.recent*changeRatio < s.throughput.usual {
+	hasThroughputFallen := s.throughput.recent*changeRatio < s.throughput.usual
+	if latency = p.Latency.GetMax(); hasThroughputFallen {
 		latency = max(latency, p.CommitWait)
 	}
+	isOverloaded := s.usage.recent > max(minOverloadUsage, changeRatio*s.usage.usual)
+	s.isCommitOverdue = hasThroughputFallen && p.CommitWait > timeout && !isOverloaded
 	if latency <= timeout {
 		s.rampDuration, s.slowSince = 0, s.leaderDuration
-		s.usage.acceptAsUsual(elapsed)
-		s.throughput.acceptAsUsual(elapsed)
+		s.usage.acceptAsUsual(elapsed + p.Stalled)
+		s.throughput.acceptAsUsual(elapsed + p.Stalled)
 		s.slowDuration = max(s.slowDuration-elapsed/recoveryRatio, 0)
 		if s.fastDuration += elapsed; s.fastDuration >= RecoveryDuration {
-			s.minLeaderDuration = 0
+			s.minLeaderDuration, s.hasBeenFast = 0, true
 		}
 		return latency
 	}
 	// A handover delays every client, so a latency just above the timeout must last longer.
 	elapsed = time.Duration(float64(elapsed) * min(float64(latency)/float64(timeout)-1, 1))
-	if s.usage.recent > max(minOverloadUsage, changeRatio*s.usage.usual) && p.Latency.Writing <= timeout {
+	if isOverloaded && p.Latency.Writing <= timeout {
 		// The average takes up to burstWindow to show an overload that began with the slowness.
 		if s.leaderDuration-s.slowSince <= burstWindow {
 			s.slowDuration, elapsed = max(s.slowDuration-s.rampDuration, 0), elapsed+s.rampDuration
@@ -89,6 +96,10 @@ func (s *SlownessMonitor) IsSuspected() bool { return s.slowDuration > 0 }
 func (s *SlownessMonitor) IsDue(timeout time.Duration) bool {
 	return s.slowDuration >= slowTimeoutCount*timeout && s.leaderDuration >= s.minLeaderDuration
 }
+
+// IsCommitOverdue reports whether payments are about to become late because the commits have fallen behind them.
+// It is false for a primary that was slow from its start, since that cause may follow the role.
+func (s *SlownessMonitor) IsCommitOverdue() bool { return s.isCommitOverdue && s.hasBeenFast }
 
 // GetNextMinLeaderDuration returns the minimum duration of that voter.
 func (s *SlownessMonitor) GetNextMinLeaderDuration() time.Duration {
