@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/cascade/internal/base/suspension"
+	"example.com/cascade/internal/base/timerslack"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/config"
@@ -219,6 +220,7 @@ func (r *ReplicaRuntime) runClock(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+			timerslack.ResetThread()
 			r.step(func(replica *protocol.Replica) {
 				r.suspensions.Poll()
 				now := time.Now()
