@@ -86,3 +86,10 @@ The plain echo between the same machines was itself later than the target allows
 - The comparison ran 14 groups with 1,000 cores at once, which probably added to the hosts' load. One group had to be dropped, so the gray run has two runs.
 - The time allowed for 7024824's final checks was too short. Its second production run wrote no report, and six of its eight runs on 29 nodes were not fully checked. Nor were the two runs of 100 s in group 1.
 - The cold hour gave a node with a budget of 1,344 MiB a machine with 1,650. The cache now uses the budget that filters leave, so the node reached 1,450 MiB, and the machines thrashed.
+
+## Release 0.5.0
+
+One machine could not answer two questions, so they went to 19 separate machines.
+
+1. The timeout of 15 ms made no payment late on loopback. Does it help or harm where packets cross a tunnel and hosts withhold time? Four shards with go-redis need about 40 cores, which one machine lacks.
+2. On one machine the voters of the cold run share a disk. How many payments are late when each has its own disk and its own page cache?
