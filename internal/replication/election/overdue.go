@@ -43,7 +43,7 @@ func (e *Elector) lacksOverdueFrame(v *View) bool {
 // chooseVoterForOverdueCommit is chooseFasterVoter for one wait, which the voters' own disks or stalls may
 // have caused. A voter's report therefore counts against the part of that wait which had passed when it was made.
 func (e *Elector) chooseVoterForOverdueCommit(v *View, leadership Leadership, wait time.Duration) string {
-	return e.chooseFasterVoter(v, leadership, wait, func(id string) time.Duration {
-		return e.roundTrips.GetReportedLatency(id) + e.roundTrips.GetReportAge(id, v.Now)/2
+	return e.chooseFasterVoter(v, leadership, wait, func(f Follower) bool {
+		return e.roundTrips.GetReportedLatency(f.Member.ID) < (wait-e.roundTrips.GetReportAge(f.Member.ID, v.Now))/2
 	})
 }

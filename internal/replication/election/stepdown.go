@@ -65,7 +65,7 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 	case l.writerProxy != "":
 		decision = stepDown{reason: reasonUnreachable, target: l.writerProxy}
 	case l.slowness.IsDue(e.getLatencyLimit(v)):
-		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency, e.roundTrips.GetReportedLatency), latency: latency}
+		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency, func(Follower) bool { return true }), latency: latency}
 	case l.slowness.IsCommitOverdue():
 		decision = stepDown{reason: reasonSlow, target: e.chooseVoterForOverdueCommit(v, leadership, latency), latency: latency}
 	case l.regionReturn.isDue(v):
@@ -106,10 +106,11 @@ func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
 
 // chooseFasterVoter returns the best of the healthy members that would have less than half of latency, if there
 // are enough of those to commit, or "". If this node serves nobody, one member suffices, even a slow one.
-func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time.Duration, getLatency func(id string) time.Duration) string {
+// Only the members that isCredible selects count.
+func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time.Duration, isCredible func(Follower) bool) string {
 	isFast := func(f Follower) bool {
 		isHealthy := f.Penalty == PenaltyNone || latency >= Unavailable && f.Penalty < PenaltyRebuilding
-		return isHealthy && getLatency(f.Member.ID) < latency/2
+		return isHealthy && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2 && isCredible(f)
 	}
 	successors := e.rankFollowers(v, leadership, isFast)
 	if len(successors) == 0 || successors[0].IsBehind {
@@ -119,7 +120,7 @@ func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time
 	isSelfFast := max(e.getLatency(v).Writing, e.health.GetSyncLag(v.Now)) < latency/2
 	// If this disk is the cause, only the successor must be healthy. On a busy machine few voters are.
 	canAcknowledge := func(f Follower) bool {
-		return isFast(f) || !isSelfFast && f.Penalty != PenaltyRebuilding && getLatency(f.Member.ID) < latency/2
+		return isFast(f) || !isSelfFast && f.Penalty != PenaltyRebuilding && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2 && isCredible(f)
 	}
 	isSlowSelf := func(member durability.Member) bool { return member.ID == v.getID() && !isSelfFast }
 	isPresent, members := leadership.selectMembers(v.Voter, canAcknowledge), slices.DeleteFunc(leadership.listMembers(v.Voter, canAcknowledge), isSlowSelf)
