@@ -121,12 +121,12 @@ func TestLagMeter(t *testing.T) {
 func TestBacklogReportsTheAgeOfItsOldestItem(t *testing.T) {
 	var backlog Backlog
 	for _, step := range []struct {
-		nowMs             time.Duration
+		nowMs             int
 		issued, completed uint64
-		expectedMs        time.Duration
+		expectedMs        int64
 	}{{0, 1, 0, 0}, {5, 2, 0, 5}, {10, 3, 0, 10}, {20, 4, 1, 15}, {40, 4, 2, 30}, {50, 4, 4, 0}} {
-		now := step.nowMs * time.Millisecond
-		if backlog.Observe(now, step.issued, step.completed); backlog.GetAge(now) != step.expectedMs*time.Millisecond {
+		now := time.Duration(step.nowMs) * time.Millisecond
+		if backlog.Observe(now, step.issued, step.completed); backlog.GetAge(now).Milliseconds() != step.expectedMs {
 			t.Errorf("after %+v age=%s", step, backlog.GetAge(now))
 		}
 	}
