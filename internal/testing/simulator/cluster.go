@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/executor"
 )
 
 // cluster is several shards on one clock. Each node also runs the production executor and commands.
@@ -76,6 +77,9 @@ func (c *cluster) runShards(addShard func(config) (script func())) (Statistics, 
 		c.links.startFaults()
 		c.payers.start()
 		if c.drawChance(0.3) {
+			c.startScript(c.fillDisks)
+		}
+		if c.drawChance(0.3) {
 			c.startScript(func() { c.reconcileDuringFaults(c.drawChance(0.5)) })
 		}
 		c.runUntil(time.Hour, func() bool { return len(c.scripts) == 0 })
@@ -127,6 +131,18 @@ func (c *cluster) run(script func()) error {
 		}
 		script()
 	})
+}
+
+// fillDisks is a script in which the primaries of one shard at a time refuse new data.
+func (c *cluster) fillDisks() {
+	for end := c.now + paymentDuration/2; c.now < end; {
+		c.runFor(c.drawDuration(0, 3*time.Second))
+		s, duration := drawElement(c.random, c.shards...), c.drawSkewedDuration(2*time.Second)
+		s.tracef("FAULT", "low_space duration=%s", duration)
+		c.statistics["fault_low_space"]++
+		s.clusterShard.lowSpaceUntil, s.clusterShard.spaceError = c.now+duration, drawElement(c.random, errLowSpace, executor.ErrNoSpaceForRemovals)
+		c.runFor(duration)
+	}
 }
 
 // findTag returns a hash tag whose slot belongs to the shard.

@@ -59,7 +59,7 @@ func drawConfig(random *rand.Rand) config {
 		readerCount:      drawElement(random, 0, 1, 2, 3),
 		rule:             drawElement(random, durability.Majority, drawElement(random, baseRules...)),
 		minAckSetSize:    drawElement(random, 2, 2, 2, 3),
-		formatVersion:    drawElement(random, shard.FormatVersion2, shard.FormatVersion3, shard.FormatVersion3),
+		formatVersion:    drawElement(random, shard.MinFormatVersion, shard.MinFormatVersion, shard.MaxFormatVersion),
 		recentEpochCount: drawElement(random, 1, 2, 4, gtid.RecentEpochCount),
 		segmentSize:      drawElement[int64](random, 512, 1024, 2048),
 		cacheSize:        drawElement[int64](random, 256, 4096, 65536),

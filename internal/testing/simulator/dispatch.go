@@ -84,6 +84,9 @@ func (s *server) awaitTickets(group *executor.Group, onDone func()) {
 func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
 	t.schedule(t.drawGoroutineDelay(), func() {
 		t.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
+			if executor.NewFailure(call, err).Reason == executor.ReasonDiskFull {
+				t.failf("X7", "a full disk has refused call=%s, which finishes payments that are already debited", call.Name())
+			}
 			t.schedule(t.drawGoroutineDelay(), func() {
 				if t.trace != nil {
 					t.tracef(t.id, "  %s: error=%v heads=%+v", call.Name(), err, call.GetChannelResult().Heads)

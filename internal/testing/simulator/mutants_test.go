@@ -26,7 +26,9 @@ type mutant struct {
 	isRedundant bool
 	// testName and testPackage are empty if random seeds must catch the mutant.
 	testName, testPackage string
-	edits                 []edit
+	// seedTestName is the test of those seeds.
+	seedTestName string
+	edits        []edit
 }
 
 type edit struct{ path, oldText, newText string }
@@ -45,12 +47,14 @@ func readMutants(t *testing.T) []*mutant {
 		case "", "#":
 		case "mutant":
 			name, _, _ := strings.Cut(text, ":")
-			current = &mutant{name: name}
+			current = &mutant{name: name, seedTestName: "TestSeeds"}
 			mutants = append(mutants, current)
 		case "redundant":
 			current.isRedundant = true
 		case "test":
 			current.testName, current.testPackage, _ = strings.Cut(text, " ")
+		case "seeds":
+			current.seedTestName = text
 		case "file":
 			path = text
 		case "-":
@@ -112,7 +116,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build mutant: %v\n%s", err, output)
 	}
-	arguments := []string{"-test.run=TestSeeds", "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
+	arguments := []string{"-test.run=" + m.seedTestName, "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
 	if m.isRedundant {
 		arguments = []string{"-test.skip=Replays", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
 	} else if m.testName != "" {

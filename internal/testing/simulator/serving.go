@@ -3,6 +3,7 @@ package simulator
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing/synctest"
@@ -20,6 +21,8 @@ import (
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
+var errLowSpace = errors.New("the disk is nearly full")
+
 const (
 	// maxWakeLatency is the longest that a signalled goroutine takes to run.
 	maxWakeLatency    = 300 * time.Microsecond
@@ -35,6 +38,9 @@ type clusterShard struct {
 	// frames holds each frame that a primary has built, and databases the contents of storage after each.
 	frames    map[gtid.Position]builtFrame
 	databases map[gtid.Position]*database
+	// Until lowSpaceUntil the primary refuses writes with spaceError.
+	lowSpaceUntil time.Duration
+	spaceError    error
 }
 
 type builtFrame struct {
@@ -43,7 +49,7 @@ type builtFrame struct {
 }
 
 func newClusterShard(c *cluster, shardIndex int) *clusterShard {
-	return &clusterShard{c, shardIndex, map[gtid.Position]builtFrame{}, map[gtid.Position]*database{{}: newDatabase()}}
+	return &clusterShard{cluster: c, shardIndex: shardIndex, frames: map[gtid.Position]builtFrame{}, databases: map[gtid.Position]*database{{}: newDatabase()}}
 }
 
 // recordFrame takes a frame that p is about to append. It omits a forged one, which therefore has no writes.
@@ -82,13 +88,20 @@ func (p *process) startServer() {
 	s.executor = executor.New(executor.Options{
 		Shard: p.clusterShard.shardIndex, Engine: &s.engine, Replicator: s, ShardClock: p.shardClock,
 		RequiresTimedKeys: p.clusterShard.cluster.requiresTimedKeys, MaxBacklogSize: p.clusterShard.cluster.maxBacklogSize,
-		GetSlots: s.getSlots, OnEntries: s.handleEntries,
+		GetSlots: s.getSlots, OnEntries: s.handleEntries, CheckSpace: s.checkSpace,
 	})
 	p.server, s.stepper = s, s.executor.NewStepper()
 	s.schedule(s.drawDuration(0, clockSyncInterval), s.synchronizeClock)
 }
 
 func (s *server) getSlots() *hashslot.Map { return s.clusterShard.cluster.slots }
+
+func (s *server) checkSpace() error {
+	if s.now < s.clusterShard.lowSpaceUntil {
+		return s.clusterShard.spaceError
+	}
+	return nil
+}
 
 // synchronizeClock compares a voter's clocks with those of the voters that it reaches.
 func (s *server) synchronizeClock() {
