@@ -36,6 +36,11 @@ func TestHybridClockFollowsOnlyBoundedLeads(t *testing.T) {
 		wallOffset = time.Hour
 		expectLead("a long jump", time.Hour)
 		wallOffset = 0
+		expectLead("the end of a long jump", 0)
+
+		wallOffset = time.Hour
+		expectLead("another long jump", time.Hour)
+		wallOffset = 0
 		clock.ObserveHybrid(time.Now().Add(2 * time.Second))
 		expectLead("the end of a long jump, and a message", 2*time.Second+1)
 	})

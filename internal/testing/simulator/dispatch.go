@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/cascade/internal/model/channel"
@@ -89,7 +90,7 @@ func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
 			}
 			t.schedule(t.drawGoroutineDelay(), func() {
 				if t.trace != nil {
-					t.tracef(t.id, "  %s: error=%v heads=%+v", call.Name(), err, call.GetChannelResult().Heads)
+					t.tracef(t.id, "  %s: error=%v%s", call.Name(), err, formatHeads(call.GetChannelResult().Heads))
 				}
 				if t.isCurrent() {
 					done(err == nil)
@@ -119,7 +120,7 @@ func (t *term) Send(delivery channel.Delivery) {
 
 func (s *server) receiveDelivery(delivery channel.Delivery, answer func(channel.Receipt)) {
 	if s.trace != nil {
-		s.tracef(s.id, "  delivery %+v previous=%d size=%d", delivery.Header, delivery.Previous.Number, len(delivery.Entries))
+		s.tracef(s.id, "  delivery %s epoch=%d serial=%d previous=%d size=%d", delivery.ID, delivery.SourceEpoch, delivery.Serial, delivery.Previous.Number, len(delivery.Entries))
 	}
 	call, err := command.NewDeliveryCall(delivery)
 	if err != nil {
@@ -135,7 +136,8 @@ func (s *server) receiveDelivery(delivery channel.Delivery, answer func(channel.
 
 func (t *term) receiveReceipt(receipt channel.Receipt) {
 	if t.trace != nil {
-		t.tracef(t.id, "  receipt %+v", receipt)
+		t.tracef(t.id, "  receipt %s epoch=%d serial=%d applied=%d rejected=%v is_fenced=%t refusal=%q",
+			receipt.ID, receipt.SourceEpoch, receipt.Serial, receipt.Applied.Number, receipt.Rejected, receipt.IsFenced, receipt.Refusal)
 	}
 	if t.shardClock.ObserveHybrid(time.Unix(0, receipt.Time)); !t.isCurrent() {
 		return
@@ -144,4 +146,11 @@ func (t *term) receiveReceipt(receipt channel.Receipt) {
 	if t.dispatcher.HandleReceipt(receipt); t.drawChance(t.clusterShard.cluster.links.lossProbability) {
 		t.dispatcher.HandleReconnect(receipt.Destination)
 	}
+}
+
+func formatHeads(heads []channel.Outbound) (text string) {
+	for _, head := range heads {
+		text += fmt.Sprintf("; %s sent=%d settled=%d stop=%q", head.ID, head.Sent.Number, head.Settled.Number, head.Stop)
+	}
+	return text
 }
