@@ -13,7 +13,7 @@
 //	    24    8 epoch of the previous frame
 //	    32    8 epoch
 //	    40    8 first sequence
-//	    48    8 primary's clock, Unix nanoseconds
+//	    48    8 primary's hybrid clock, Unix nanoseconds
 //	    56    4 transaction count
 //	    60    4 CRC-32C of bytes 8 to 59
 //
@@ -194,7 +194,7 @@ func (f Frame) FirstSequence() gtid.Sequence {
 // Count returns the number of sequences that the frame takes.
 func (f Frame) Count() int { return int(order.Uint32(f[countOffset:])) }
 
-// Time returns the primary's clock when it built the frame.
+// Time returns the primary's hybrid clock when it built the frame.
 func (f Frame) Time() time.Time { return time.Unix(0, int64(order.Uint64(f[timeOffset:]))) }
 
 // Payload returns the bytes after the header.

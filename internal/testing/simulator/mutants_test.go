@@ -33,8 +33,8 @@ type mutant struct {
 
 type edit struct{ path, oldText, newText string }
 
-func readMutants(t *testing.T) []*mutant {
-	contents, err := os.ReadFile("testdata/mutants.txt")
+func readMutants(t *testing.T, listPath string) []*mutant {
+	contents, err := os.ReadFile(listPath)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,7 +89,7 @@ func (m *mutant) writeOverlay(t *testing.T) string {
 		}
 		pattern := regexp.MustCompile(strings.Join(strings.Fields(regexp.QuoteMeta(e.oldText)), `\s+`))
 		if count := len(pattern.FindAll(source, -1)); count != 1 {
-			t.Fatalf("text=%q occurs %d times in path=%s, expected once; update testdata/mutants.txt", e.oldText, count, e.path)
+			t.Fatalf("text=%q occurs %d times in path=%s, expected once; update the mutant in testdata", e.oldText, count, e.path)
 		}
 		replacements[original] = filepath.Join(directory, fmt.Sprint(index, ".go"))
 		writeFile(t, replacements[original], pattern.ReplaceAllLiteral(source, []byte(e.newText)))
@@ -136,7 +136,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 }
 
 func TestMutants(t *testing.T) {
-	for _, m := range readMutants(t) {
+	for _, m := range append(readMutants(t, "testdata/mutants.txt"), readMutants(t, "testdata/cluster-mutants.txt")...) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			switch failure := m.findFailure(t); {
