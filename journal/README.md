@@ -38,6 +38,9 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Reader lag on long, lossy links, and catch-up beside commits](long-links.md)
 - [A transport for long links that lose packets](datagram-transport.md)
 - [Relays that stayed behind](relay-lag.md)
+- [A rule that survives any region](region-majority.md)
+- [Bounding the loss at local latency](region-lag.md)
+- [Moving a shard to another region](region-move.md)
 
 ## Payments and commands
 

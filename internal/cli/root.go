@@ -83,6 +83,7 @@ func NewRootCommand() *cobra.Command {
 		newReaddressCommand(),
 		newSetRoleCommand(),
 		newSetRuleCommand(),
+		newSetRegionLagCommand(),
 		newPauseCommand(),
 		newResumeCommand(),
 	)

@@ -43,7 +43,7 @@ func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 			status.SpareMembers = append(status.SpareMembers, member)
 		}
 	}
-	status.PrimaryRegion = view.Plan.PrimaryRegion
+	status.PrimaryRegion, status.PlannedRegionLag = view.Plan.PrimaryRegion, view.Plan.MaxRegionLag
 }
 
 // offerView publishes and saves the node's view if offer returns true, and returns that result.

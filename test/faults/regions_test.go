@@ -69,6 +69,9 @@ func TestRegionLagBoundsLossThroughFailover(t *testing.T) {
 	if t.Logf("exposed_count=%d exposed_span=%v", len(exposed), last.Start-first.End); last.Start-first.End > maxLag {
 		t.Errorf("%s was acknowledged, although no other region holds %s", &last, &first)
 	}
+	_, err := r.Execute(adminapi.Request{Kind: adminapi.KindSetRegionLag, MaxRegionLag: "off"})
+	r.Require(err)
+	r.WaitForPrimary()
 	r.Finish()
 }
 

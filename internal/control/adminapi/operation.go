@@ -31,6 +31,7 @@ const (
 	KindSetRole        Kind = "set_role"        // Nodes, Role
 	KindSetRule        Kind = "set_rule"        // Shard, Rule
 	KindMoveRegion     Kind = "move_region"     // Region, optional Shard
+	KindSetRegionLag   Kind = "set_region_lag"  // MaxRegionLag, optional Shard
 	KindPause          Kind = "pause"           // Shard
 	KindResume         Kind = "resume"          // Shard
 	KindVerify         Kind = "verify"          // optional Shard
@@ -72,6 +73,8 @@ type Request struct {
 	Role   shard.Role         `json:"role,omitempty"`
 	Rule   durability.Rule    `json:"rule,omitempty"`
 	Region string             `json:"region,omitempty"`
+	// MaxRegionLag is an argument of ParseRegionLag.
+	MaxRegionLag string `json:"max_region_lag,omitempty"`
 	// Host is a machine whose nodes leave, and Members are nodes that join or move.
 	Host    string              `json:"host,omitempty"`
 	Members []topology.NodeSpec `json:"members,omitempty"`
@@ -133,7 +136,7 @@ type Step struct {
 	StoreID string `json:"store_id,omitempty"`
 	// Successor is the planned primary, if the step changes it.
 	Successor string `json:"successor,omitempty"`
-	// Voters lists the voters that a move gives the shard in its new region.
+	// Voters lists the voters that a move gives the shard in its new region, the relays last.
 	Voters []string `json:"voters,omitempty"`
 	// These are the reports of the kinds that have one.
 	Reconciliation *Reconciliation `json:"reconciliation,omitempty"`

@@ -1,5 +1,36 @@
 package adminapi
 
+import (
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// ParseRegionLag converts a duration, "off" or "default" to a value of shard.Plan.MaxRegionLag.
+func ParseRegionLag(text string) (time.Duration, error) {
+	switch maxLag, err := time.ParseDuration(text); {
+	case text == "default":
+		return 0, nil
+	case text == "off":
+		return shard.RegionLagOff, nil
+	case err == nil && maxLag >= shard.MinRegionLag:
+		return maxLag, nil
+	}
+	return 0, fmt.Errorf("max_region_lag=%.64q: expected a duration of at least %s, off or default", text, shard.MinRegionLag)
+}
+
+// FormatRegionLag is the inverse of ParseRegionLag.
+func FormatRegionLag(maxLag time.Duration) string {
+	switch maxLag {
+	case 0:
+		return "default"
+	case shard.RegionLagOff:
+		return "off"
+	}
+	return maxLag.String()
+}
+
 // RegionLoss says what the loss of a whole region would do to a shard now.
 type RegionLoss struct {
 	// Survives is true if any one region may be lost: writes then resume without an operator, and none is lost.

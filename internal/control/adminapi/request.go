@@ -52,6 +52,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindSetRole:        {[]string{"nodes", "role"}, nil, fleetTimeout},
 	KindSetRule:        {[]string{"shard", "rule"}, nil, shortTimeout},
 	KindMoveRegion:     {[]string{"region"}, []string{"shard"}, fleetTimeout},
+	KindSetRegionLag:   {[]string{"max_region_lag"}, []string{"shard"}, shortTimeout},
 	KindPause:          {[]string{"shard"}, nil, shortTimeout},
 	KindResume:         {[]string{"shard"}, nil, shortTimeout},
 	KindVerify:         {nil, []string{"shard"}, longTimeout},
@@ -80,6 +81,7 @@ func (r Request) listFields() []field {
 		{"role", r.Role != "", func() any { return r.Role }},
 		{"rule", r.Rule != "", func() any { return r.Rule }},
 		{"repair", r.Repair, func() any { return true }},
+		{"max_region_lag", r.MaxRegionLag != "", func() any { return r.MaxRegionLag }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
 		{"confirm_stopped", len(r.ConfirmStopped) > 0, func() any { return strings.Join(r.ConfirmStopped, ",") }},
 	}
@@ -158,6 +160,9 @@ func (r Request) Validate() error {
 	}
 	if r.Rule != "" {
 		_, err = durability.ParseRule(string(r.Rule))
+	}
+	if r.MaxRegionLag != "" {
+		_, err = ParseRegionLag(r.MaxRegionLag)
 	}
 	for _, target := range r.ConfirmStopped {
 		if !namePattern.MatchString(target) {

@@ -44,7 +44,7 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 		status.Warnings = append(listRisks(status), listOutboxWarnings(view.Health[status.Primary].Status.Outbox)...)
 	}
 	if wait := view.Health[view.Record.Primary].Status.RegionWait; status.Writable && wait != "" {
-		status.Writable, status.Warnings = false, append([]string{"writes are refused: " + wait}, status.Warnings...)
+		status.Writable, status.Warnings = false, append([]string{"writes are refused: " + wait + "; bring one back, or run `cascade set-region-lag off`"}, status.Warnings...)
 	}
 	faults := slices.Concat(o.listAddressFaults(view), planner.ListWarnings(stored), diskFaults)
 	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, listBudgetWarnings(status.Nodes), o.listStoreAccessWarnings(view)), len(faults) == 0

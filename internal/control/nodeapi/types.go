@@ -70,11 +70,12 @@ type NodeStatus struct {
 	// LayoutStoreID and LayoutRevision identify the layout that the node follows.
 	LayoutStoreID  string `json:"layout_store_id,omitempty"`
 	LayoutRevision int64  `json:"layout_revision,omitempty"`
-	// PrimaryRegion, Unfenced, MinIssueTimes and AdmittedKeys are those of that layout. A recovery of the store takes them from here.
-	PrimaryRegion string                       `json:"primary_region,omitempty"`
-	Unfenced      map[string]topology.NodeSpec `json:"unfenced,omitempty"`
-	MinIssueTimes map[string]int64             `json:"min_issue_times,omitempty"`
-	AdmittedKeys  map[string][]string          `json:"admitted_keys,omitempty"`
+	// PrimaryRegion, PlannedRegionLag, Unfenced, MinIssueTimes and AdmittedKeys are those of that layout. A recovery of the store takes them from here.
+	PrimaryRegion    string                       `json:"primary_region,omitempty"`
+	PlannedRegionLag time.Duration                `json:"planned_region_lag_ns,omitempty"`
+	Unfenced         map[string]topology.NodeSpec `json:"unfenced,omitempty"`
+	MinIssueTimes    map[string]int64             `json:"min_issue_times,omitempty"`
+	AdmittedKeys     map[string][]string          `json:"admitted_keys,omitempty"`
 	// SpareMembers are the members of that layout whose shard the cluster file does not give.
 	SpareMembers []topology.NodeSpec `json:"spare_members,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).

@@ -41,6 +41,7 @@ func DescribeChanges(before, after Shard) []string {
 	}
 	changes.addIf(after.Layout.Rule != before.Layout.Rule, "change the rule to %s", string(after.Layout.Rule))
 	changes.addIf(after.Layout.PrimaryRegion != before.Layout.PrimaryRegion, "set the primary region to %s", after.Layout.PrimaryRegion)
+	changes.addIf(after.Layout.MaxRegionLag != before.Layout.MaxRegionLag, "set max_region_lag to %s", adminapi.FormatRegionLag(after.Layout.MaxRegionLag))
 	changes.addIf(after.Layout.Paused && !before.Layout.Paused, "%s failover and tree repair", "pause")
 	changes.addIf(!after.Layout.Paused && before.Layout.Paused, "%s failover and tree repair", "resume")
 
@@ -92,6 +93,7 @@ func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
 	if plan.AbandonedRule != "" {
 		lines = append(lines, fmt.Sprintf("warning: the survivors cannot meet the shard's rule=%s, so it changes to rule=%s", plan.AbandonedRule, plan.Layout.Rule))
 	}
+	lines = append(lines, describeLostRegionLag(shard, report.Source)...)
 	lines = append(lines, describeRevocation(report.Revocation)...)
 	if risk := describeRisk(report); risk != "" {
 		return append(lines, "warning: "+risk)

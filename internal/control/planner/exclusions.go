@@ -6,14 +6,14 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
-// restoreExclusions adds to layout the unfenced nodes, removals, revoked certificates and primary region that node
+// restoreExclusions adds to layout the unfenced nodes, removals, revoked certificates and region settings that node
 // sourceID has read in a store that is now lost or outdated.
 func (s Shard) restoreExclusions(layout *topology.Layout, sourceID string) {
 	if s.IsStoreCurrent() {
 		return
 	}
 	source, unconfirmedIDs := s.Health[sourceID].Status, s.listUnconfirmedMembers()
-	if source.PrimaryRegion != "" && source.PrimaryRegion != layout.GetPrimaryRegion() {
+	if layout.MaxRegionLag = source.PlannedRegionLag; source.PrimaryRegion != "" && source.PrimaryRegion != layout.GetPrimaryRegion() {
 		layout.PrimaryRegion = source.PrimaryRegion
 	}
 	for _, node := range source.Unfenced {

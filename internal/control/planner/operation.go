@@ -62,6 +62,7 @@ var operations = map[adminapi.Kind]Operation{
 	adminapi.KindReplaceNode:    replacementOperation,
 	adminapi.KindReplaceHost:    replacementOperation,
 	adminapi.KindMoveRegion:     regionMoveOperation,
+	adminapi.KindSetRegionLag:   regionLagOperation,
 	adminapi.KindPause:          definePause(true),
 	adminapi.KindResume:         definePause(false),
 	adminapi.KindReconcile:      {Procedure: ProcedureReconcile},

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/durability"
@@ -74,19 +73,6 @@ func (s Shard) isPlaceholder(node topology.NodeSpec) bool {
 	isAvailable := func(member durability.Member) bool { return slices.ContainsFunc(available, matchNode(member.ID)) }
 	return s.Record.Rule == durability.RegionMajority && isVoter(node) && !slices.Contains(listRegions(available), node.Region) &&
 		s.IsWritable() && !s.IsChangingAckSet(s.Record.Primary) && s.Record.IsSatisfied(isAvailable)
-}
-
-func (s Shard) getMaxRegionLag() time.Duration { return s.Health[s.Record.Primary].Status.MaxRegionLag }
-
-// checkRegionLag refuses to take the last other region out of service while max_region_lag makes replies depend on one (R1).
-func checkRegionLag(before, after Shard) error {
-	countRegions := func(s Shard) int {
-		return len(listRegions(s.selectNodes(func(node topology.NodeSpec) bool { return !node.Drained })))
-	}
-	if before.getMaxRegionLag() > 0 && countRegions(after) < min(countRegions(before), 2) {
-		return fmt.Errorf("writes would stop: max_region_lag=%s needs a node in a second region", before.getMaxRegionLag())
-	}
-	return nil
 }
 
 // listRegionWarnings returns those of Step.Changes that concern regions.

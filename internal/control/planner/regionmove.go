@@ -70,7 +70,8 @@ func prepareRegionMove(request adminapi.Request, s Shard, step *adminapi.Step) e
 		return fmt.Errorf("region=%s has the working nodes=%v, and rule=%s needs at least %d in two zones, one of which may be the primary; add some with `cascade add-host`",
 			request.Region, listIDs(voters), s.Layout.Rule, max(minCount, s.MinAckSetSize))
 	}
-	step.Voters = listIDs(voters)
+	isRelay := func(id string) bool { return s.Layout.Nodes[id].Role == shard.RoleRelay }
+	step.Voters = slices.Concat(slices.DeleteFunc(listIDs(voters), isRelay), slices.DeleteFunc(listIDs(voters), func(id string) bool { return !isRelay(id) }))
 	return nil
 }
 
@@ -106,7 +107,17 @@ func buildRegionMove(in stageInput) []Stage {
 	if len(in.step.Voters) == 0 {
 		return []Stage{switchover}
 	}
-	isChosen := func(node topology.NodeSpec) bool { return slices.Contains(in.step.Voters, node.ID) }
+	// A node receives nothing while it changes its role, so one keeps the region current for max_region_lag.
+	firstVoters := in.step.Voters[:len(in.step.Voters)-1]
+	// With only the primary left outside, the region elects and commits without the long link.
+	isOldFollower := func(node topology.NodeSpec) bool { return isOutside(node) && node.ID != in.step.Primary }
+	lastDemotion := buildDemotion(isOutside)
+	lastDemotion.chooseSuccessor = switchover.chooseSuccessor
+	return []Stage{buildPromotion(firstVoters), buildPromotion(in.step.Voters), buildDemotion(isOldFollower), switchover, lastDemotion, buildRebalance()}
+}
+
+func buildPromotion(ids []string) Stage {
+	isChosen := func(node topology.NodeSpec) bool { return slices.Contains(ids, node.ID) }
 	promotion := buildRoleChange(isChosen, shard.RoleVoter)
 	promotion.describePending = waitForNodes(isChosen, func(shard Shard, node topology.NodeSpec) string {
 		if shard.Health[node.ID].Condition == Down || node.Drained {
@@ -114,11 +125,7 @@ func buildRegionMove(in stageInput) []Stage {
 		}
 		return shard.describePendingNode(node)
 	})
-	// With only the primary left outside, the region elects and commits without the long link.
-	isOldFollower := func(node topology.NodeSpec) bool { return isOutside(node) && node.ID != in.step.Primary }
-	lastDemotion := buildDemotion(isOutside)
-	lastDemotion.chooseSuccessor = switchover.chooseSuccessor
-	return []Stage{promotion, buildDemotion(isOldFollower), switchover, lastDemotion, buildRebalance()}
+	return promotion
 }
 
 // buildDemotion also demotes a primary that a failover has chosen meanwhile. That one hands over by itself, unless the shard is paused.

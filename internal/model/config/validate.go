@@ -111,7 +111,7 @@ func (v *validator) checkSettings(s Settings) {
 	v.check(s.CatchUpBandwidth >= 64*KiB, "settings.catch_up_bandwidth", s.CatchUpBandwidth, "expected at least 64KiB")
 	v.check(s.MaxStaleness > 0, "settings.max_staleness", s.MaxStaleness, "expected a positive duration")
 	v.check(s.FailureTimeout == 0 || s.FailureTimeout >= 10*time.Millisecond, "settings.failure_timeout", s.FailureTimeout, "expected at least 10ms")
-	v.check(s.MaxRegionLag == 0 || s.MaxRegionLag >= 10*time.Millisecond, "settings.max_region_lag", s.MaxRegionLag, "expected 0, or at least 10ms")
+	v.check(s.MaxRegionLag == 0 || s.MaxRegionLag >= shard.MinRegionLag, "settings.max_region_lag", s.MaxRegionLag, "expected 0, or at least %s", shard.MinRegionLag)
 	v.check(s.MinAckSetSize >= 2, "settings.min_ack_set_size", s.MinAckSetSize, "expected at least 2")
 	v.check(s.MaxConnections >= 1, "settings.max_connections", s.MaxConnections, "expected at least 1")
 	v.check(s.ClientBufferSize >= 16*MiB, "settings.client_buffer_size", s.ClientBufferSize, "expected at least 16MiB")

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"example.com/cascade/internal/model/durability"
 )
 
@@ -30,6 +32,12 @@ type Peer struct {
 	HostPrimaryCount int
 }
 
+// RegionLagOff is the value of Plan.MaxRegionLag that bounds nothing, and MinRegionLag the lowest that does.
+const (
+	RegionLagOff time.Duration = -1
+	MinRegionLag               = 10 * time.Millisecond
+)
+
 // Plan is what operators and the planner ask of a shard. Safety never depends
 // on nodes having the same or the latest plan.
 type Plan struct {
@@ -41,6 +49,8 @@ type Plan struct {
 	PreferredPrimary string
 	// PrimaryRegion, if not empty, is where the primary belongs, and returns to.
 	PrimaryRegion string `json:",omitempty"`
+	// MaxRegionLag, unless 0, replaces each node's setting max_region_lag. RegionLagOff turns that off.
+	MaxRegionLag time.Duration `json:",omitempty"`
 	// FailoverPaused stops automatic failover. Switchovers still run.
 	FailoverPaused bool
 	// FormatVersion is the version that every node of the shard supports.

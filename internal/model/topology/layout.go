@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
@@ -58,6 +59,8 @@ type Layout struct {
 	PreferredPrimary string `json:"preferred_primary,omitempty"`
 	// PrimaryRegion is the region that the cluster file or an operator has chosen for the primary. Read it with GetPrimaryRegion.
 	PrimaryRegion string `json:"primary_region,omitempty"`
+	// MaxRegionLag is that of shard.Plan.
+	MaxRegionLag time.Duration `json:"max_region_lag_ns,omitempty"`
 	// Paused stops automatic failover and tree repair.
 	Paused bool `json:"paused,omitempty"`
 	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
@@ -117,7 +120,7 @@ func (l Layout) Equal(other Layout) bool {
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
-		l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
+		l.MaxRegionLag == other.MaxRegionLag && l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
 		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
 }
 
@@ -191,7 +194,7 @@ func (l Layout) GetPrimaryRegion() (primaryRegion string) {
 // BuildPlan returns the part of the layout that the protocol acts on.
 func (l Layout) BuildPlan() shard.Plan {
 	plan := shard.Plan{
-		Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, PrimaryRegion: l.GetPrimaryRegion(),
+		Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, PrimaryRegion: l.GetPrimaryRegion(), MaxRegionLag: l.MaxRegionLag,
 		FailoverPaused: l.Paused, FormatVersion: l.FormatVersion, LayoutRevision: l.Revision,
 	}
 	for _, node := range l.ListNodes() {

@@ -5,7 +5,6 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/ackset"
 	"example.com/cascade/internal/replication/incarnation"
-	"example.com/cascade/internal/replication/regionlag"
 )
 
 // primaryState is what a primary adds to a leadership. A higher promise resets it.
@@ -25,7 +24,6 @@ func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	next := r.changeMembership(r.chooseFirstConfiguration())
 	r.primary = primaryState{previous: previous, isSwitchover: r.elector.GetCampaign().TimeoutNow != nil}
-	r.primary.regionLag = regionLagState{gate: regionlag.NewGate(r.options.MaxRegionLag, r.log.Last().Sequence), openAt: r.clock.now}
 	r.elector.StartLeading(r.clock.now)
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -21,20 +22,27 @@ type regionLagState struct {
 	isWithholding bool
 }
 
-func (r *Replica) boundsRegionLag() bool {
-	return r.options.MaxRegionLag > 0 && r.state.FormatVersion.GetFeatures().HasRegionRules
+// getMaxRegionLag returns the bound in force, or 0.
+func (r *Replica) getMaxRegionLag() time.Duration {
+	if maxLag := cmp.Or(r.store.plan.MaxRegionLag, r.options.MaxRegionLag); maxLag > 0 && r.state.FormatVersion.GetFeatures().HasRegionRules {
+		return maxLag
+	}
+	return 0
 }
 
 // reviewRegionLag reports whether this node must withhold its replies. A deposed primary
 // always must, since it cannot know what its successor has acknowledged (R2).
 func (r *Replica) reviewRegionLag() (withholdsReplies bool) {
-	if !r.boundsRegionLag() {
+	maxLag, s := r.getMaxRegionLag(), &r.primary.regionLag
+	if r.leadership == nil {
+		return maxLag > 0
+	}
+	if maxLag != s.gate.GetMaxLag() { // The epoch has begun, or the bound has changed.
+		*s = regionLagState{gate: regionlag.NewGate(maxLag, max(r.commit, r.leadership.epochStart-1)), holders: s.holders, openAt: r.clock.now}
+	}
+	if maxLag == 0 {
 		return false
 	}
-	if r.leadership == nil {
-		return true
-	}
-	s := &r.primary.regionLag
 	if s.isWithholding = !s.gate.Admit(r.options.ReadClock(), r.commit, r.getHeldElsewhere()); !s.isWithholding {
 		s.openAt = r.clock.now
 	}
@@ -61,7 +69,7 @@ func (r *Replica) queryOtherRegions() {
 	if s.isWithholding && r.clock.now-s.openAt < r.options.FailureTimeout {
 		interval = regionlag.UrgentQueryInterval
 	}
-	if !r.boundsRegionLag() || !s.query.tryAcquire(r.clock.now, interval) {
+	if r.getMaxRegionLag() == 0 || !s.query.tryAcquire(r.clock.now, interval) {
 		return
 	}
 	var remote []shard.Peer
@@ -71,6 +79,18 @@ func (r *Replica) queryOtherRegions() {
 		}
 	}
 	s.holders.PlanQueries(remote, func(id string, query regionlag.Query) { r.send(id, Message{SyncQuery: &query}) })
+}
+
+// probeOtherRegions keeps a voter's connections with the distant relays open, so that it dials none as a new primary.
+func (r *Replica) probeOtherRegions() {
+	if r.getMaxRegionLag() == 0 || r.store.self.Role != shard.RoleVoter || !r.regionProbe.tryAcquire(r.clock.now, regionlag.ProbeInterval) {
+		return
+	}
+	for _, peer := range r.store.plan.Peers {
+		if peer.Role == shard.RoleRelay && r.isRemoteReplica(peer) {
+			r.send(peer.ID, Message{SyncQuery: &regionlag.Query{}})
+		}
+	}
 }
 
 func (r *Replica) handleSyncQuery(from string, query regionlag.Query) {
@@ -95,5 +115,5 @@ func (r *Replica) describeRegionWait() string {
 		return ""
 	}
 	return fmt.Sprintf("max_region_lag=%s is exceeded: no node outside region=%s is known to hold sequence=%d",
-		r.options.MaxRegionLag, r.store.self.Region, s.gate.GetRequired())
+		r.getMaxRegionLag(), r.store.self.Region, s.gate.GetRequired())
 }

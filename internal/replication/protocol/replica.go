@@ -86,6 +86,8 @@ type Replica struct {
 	leader     leader      // whom this node follows
 	leadership *leadership // non-nil from the epoch's first frame until deposed
 	primary    primaryState
+	// regionProbe paces probeOtherRegions.
+	regionProbe pacer
 
 	// These own their decisions. They see the fields above only through views.
 	incarnation  *incarnation.Tracker
@@ -180,6 +182,7 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 	}
 	if r.isActive() {
 		r.tickElection(elapsed)
+		r.probeOtherRegions()
 	}
 	r.advance()
 }

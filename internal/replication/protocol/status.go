@@ -68,9 +68,7 @@ func (r *Replica) GetStatus() shard.Status {
 			status.Durable.Incarnation = ""
 		}
 	}
-	if status.RegionWait = r.describeRegionWait(); r.boundsRegionLag() {
-		status.MaxRegionLag = r.options.MaxRegionLag
-	}
+	status.MaxRegionLag, status.RegionWait = r.getMaxRegionLag(), r.describeRegionWait()
 	status.Parent, status.ParentError = r.upstream.GetParent()
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {

@@ -12,6 +12,8 @@ const (
 	QueryInterval = 25 * time.Millisecond
 	// UrgentQueryInterval replaces it for a primary that has just begun to withhold its replies.
 	UrgentQueryInterval = 5 * time.Millisecond
+	// ProbeInterval paces the queries of the other voters, which only keep their connections from closing.
+	ProbeInterval = 250 * time.Millisecond
 	// SyncDuration is how long a node syncs each frame at once after a query with RequestsSync.
 	SyncDuration = time.Second
 )

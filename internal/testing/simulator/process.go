@@ -125,7 +125,7 @@ func (p *process) step(action func()) {
 	for _, c := range p.downstreams {
 		p.ship(c)
 	}
-	if p.progress.IsVoter {
+	if p.progress.IsVoter || p.progress.IsSyncAwaited {
 		p.syncLog()
 	}
 }

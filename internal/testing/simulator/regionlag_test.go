@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 const scenarioRegionLag = 200 * time.Millisecond
@@ -81,4 +83,18 @@ func TestRegionLagCountsPrimarysOwnPause(t *testing.T) {
 		s.runFor(scenarioRegionLag)
 		s.expectNoWriteFor(time.Second)
 	}, useRegionLag, useSteadyLoad)
+}
+
+func TestRegionLagCanBeLiftedAndSetAgain(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separateDistantRegion()
+		s.runFor(2 * scenarioRegionLag)
+		s.config.maxRegionLag = 0 // This stops the check. The running nodes keep their setting.
+		s.store.updatePlan(func(plan *shard.Plan) { plan.MaxRegionLag = shard.RegionLagOff })
+		s.expectWrites()
+		s.store.updatePlan(func(plan *shard.Plan) { plan.MaxRegionLag = time.Minute })
+		s.runFor(10 * time.Millisecond)
+		s.expectNoWriteFor(time.Second)
+		s.expectRecovery()
+	}, useRegionLag)
 }
