@@ -92,10 +92,12 @@ func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, 
 	if r == nil {
 		return result, errOpening
 	}
-	if err := r.executor.ExecuteCall(request.Context(), call); err != nil {
-		return result, err
-	}
 	outcome := call.GetChannelResult()
+	for isDone := false; !isDone; isDone = !outcome.NeedsMoreSteps {
+		if err := r.executor.ExecuteCall(request.Context(), call); err != nil {
+			return result, err
+		}
+	}
 	if outcome.Err != nil {
 		return result, jsonhttp.Errorf(http.StatusConflict, "%v", outcome.Err)
 	}

@@ -12,7 +12,7 @@ const maxChannelDelayMs = 5000
 // listOutboxWarnings leaves out a channel that is only unconfirmed, because its destination's own status says why.
 func listOutboxWarnings(report channel.Report) (warnings []string) {
 	for _, status := range report.Channels {
-		if status.Stop != "" && status.Stop != channel.StopUnconfirmed {
+		if status.Stop.NeedsRepair() {
 			warnings = append(warnings, fmt.Sprintf("payments to shard %d are refused: the channel is stopped with reason=%s; run `cascade reconcile`", status.Destination, status.Stop))
 		} else if status.DelayMs > maxChannelDelayMs {
 			warnings = append(warnings, fmt.Sprintf("payment_count=%d payments wait for shard %d, which has decided none for %d s", status.BacklogCount, status.Destination, status.DelayMs/1000))

@@ -54,6 +54,9 @@ type Audit struct {
 	current, target outcomes
 	journal         Range
 	loss            Loss
+	// unsettled replaces loss if the source hasOtherEntries than the destination after those that it has settled.
+	unsettled       Loss
+	hasOtherEntries bool
 }
 
 // NewAudit returns the audit of channel id. Call AddBatches while GetUnread has a range, and then Finish.
@@ -69,7 +72,9 @@ func NewAudit(id channel.ID, cut Cut) *Audit {
 		a.current, a.target = a.target, a.current
 	}
 	a.journal = Range{id, isInbound, a.current.position.Number, a.target.position.Number}
-	if applied.Number > sent.Number {
+	// A forced failover may have committed entries that never left the source, in place of those that did.
+	a.unsettled = Loss{Half: HalfDebit, Range: a.journal}
+	if a.hasOtherEntries = isInbound && cut.Later.Stop == channel.StopDiverged; applied.Number > sent.Number {
 		a.loss = Loss{Half: HalfDebit, Range: Range{id, true, sent.Number, applied.Number}}
 	} else if cut.Earlier.Settled.Number > applied.Number && !isInbound {
 		a.loss = Loss{Half: HalfCredit, Range: a.journal}
@@ -85,30 +90,29 @@ func (a *Audit) AddBatches(batches []channel.Batch) error {
 	batches, err := a.journal.Take(batches)
 	for _, batch := range batches {
 		for entry, encoded := range batch.Entries.List() {
-			if err := a.addEntry(entry, encoded, batch.Rejected); err != nil {
-				return err
-			}
+			a.addEntry(entry, encoded, batch.Rejected)
 		}
 	}
 	return err
 }
 
-func (a *Audit) addEntry(entry *channel.Entry, encoded []byte, rejected channel.Rejections) error {
+func (a *Audit) addEntry(entry *channel.Entry, encoded []byte, rejected channel.Rejections) {
 	a.current.position = a.current.position.Advance(entry, encoded)
 	position := a.current.position
 	if sent := a.cut.Later.Sent; position.Number == sent.Number && !position.Matches(sent) {
-		return fmt.Errorf("%w: the source's entries up to number=%d are not those that the destination has decided", ErrDiverged, sent.Number)
+		a.hasOtherEntries = true
 	}
 	reason := rejected.FindReason(position.Number)
 	if reason != 0 {
 		a.current.rejectedTotal += entry.GetMovedAmount()
 		a.current.rejectionHash = channel.Rejection{Number: position.Number, Reason: reason}.ExtendHash(a.current.rejectionHash)
 	}
-	if a.loss.Half != "" && position.Number > a.loss.After && isHalfPayment(entry, reason) {
-		a.loss.Count++
-		a.loss.Amount += entry.GetMovedAmount()
+	for _, loss := range []*Loss{&a.loss, &a.unsettled} {
+		if loss.Half != "" && position.Number > loss.After && isHalfPayment(entry, reason) {
+			loss.Count++
+			loss.Amount += entry.GetMovedAmount()
+		}
 	}
-	return nil
 }
 
 // Finish returns the channel's totals. The Loss is nil if each debit is credited, refunded or in transit, and each credit has its debit.
@@ -122,6 +126,9 @@ func (a *Audit) Finish() (Totals, *Loss, error) {
 	}
 	totals := Totals{Debited: a.cut.Later.Sent.Total, Credited: a.cut.Inbound.CreditedTotal, Refunded: a.cut.Later.RefundedTotal}
 	loss := &a.loss
+	if a.hasOtherEntries {
+		loss = &a.unsettled
+	}
 	switch loss.Half {
 	case HalfDebit:
 		totals.LostDebits = loss.Amount

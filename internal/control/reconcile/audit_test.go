@@ -117,9 +117,13 @@ func TestAuditFindsEachDivergenceInSettledEntries(t *testing.T) {
 	const number = 4
 	for _, destination := range []history{{rejected: []uint64{number}}, {renamed: []uint64{number}}} {
 		for _, n := range listNumbers() {
-			isShared := min(n.applied, n.settled) >= number || destination.renamed != nil && n.applied >= n.sent && n.sent >= number
-			if _, _, _, err := runAudit(history{}, destination, n); errors.Is(err, ErrDiverged) != isShared {
+			isShared := min(n.applied, n.settled) >= number
+			_, loss, _, err := runAudit(history{}, destination, n)
+			if errors.Is(err, ErrDiverged) != isShared {
 				t.Fatalf("%+v with destination=%+v: error=%v, expected a divergence: %t", n, destination, err, isShared)
+			}
+			if !isShared && destination.renamed != nil && n.applied >= n.sent && n.sent >= number && (loss == nil || loss.After != n.settled || loss.Last != n.applied) {
+				t.Fatalf("%+v with destination=%+v: loss=%+v, expected all unsettled entries of the destination", n, destination, loss)
 			}
 		}
 	}

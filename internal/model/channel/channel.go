@@ -50,6 +50,9 @@ const (
 	StopFenced Stop = "fenced"
 )
 
+// NeedsRepair reports whether a receipt has contradicted the source's end.
+func (s Stop) NeedsRepair() bool { return s != "" && s != StopUnconfirmed }
+
 // Outbound is the source's end of a channel.
 type Outbound struct {
 	ID
@@ -67,6 +70,8 @@ type Outbound struct {
 	AgreedEpoch gtid.Epoch `json:"agreed_epoch"`
 	// Stop is empty if the channel is open.
 	Stop Stop `json:"stop,omitempty"`
+	// DisplacementCount rises whenever a repair takes unsettled entries out of the channel, to give them other numbers.
+	DisplacementCount uint64 `json:"displacement_count,omitempty"`
 	// Journal is the time in the key of the newest journal batch.
 	Journal int64 `json:"journal_time"`
 }
@@ -97,7 +102,7 @@ type Inbound struct {
 type Held struct {
 	// HeldTotal is the sum of both kinds below.
 	HeldTotal uint64 `json:"held_total,string"`
-	// HeldLegCount counts the debits of requests with several legs that await promises.
+	// HeldLegCount counts the debits of requests with several legs that await promises, and the entries that a repair has displaced.
 	HeldLegCount int64 `json:"held_leg_count"`
 	// BlockedCount counts the refunds and promised credits whose account has another type, or would overflow.
 	BlockedCount int64 `json:"blocked_count"`

@@ -83,6 +83,11 @@ func runAtomic(e *execution, call *Call) error {
 	if err != nil {
 		return err
 	}
+	if call.hasCrossSlotLegs && !payments.isDuplicate && payments.refusal == nil {
+		if payments.refusal = e.findDeclinedLeg(call.queued[call.conditionCount:]); payments.refusal != nil && !errors.As(payments.refusal, new(replyError)) {
+			return payments.refusal
+		}
+	}
 	if payments.isDuplicate && payments.isPending {
 		return e.writeLegsReply(call, storedReply{gtid: payments.paidAt}, true)
 	}
@@ -147,12 +152,6 @@ func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err err
 			return check, err
 		case refusal == errPaymentExpired:
 			return paymentCheck{refusal: commandFailure{index, refusal}.formatAbort()}, nil
-		case state.isRefunded:
-			err := e.findRefundedLeg(commands)
-			if _, isRefusal := errors.AsType[replyError](err); !isRefusal {
-				return check, err
-			}
-			return paymentCheck{refusal: err}, nil
 		case !state.isPaid:
 			hasUnpaid = true
 		case firstPaidIndex < 0:

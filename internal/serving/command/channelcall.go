@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 
 	"example.com/cascade/internal/model/channel"
@@ -22,7 +23,7 @@ type ChannelResult struct {
 	Entries []channel.Queued
 	// Held is the result of a survey.
 	Held channel.Held
-	// NeedsMoreSteps says that a settlement has stopped before a refund or a leg of a group.
+	// NeedsMoreSteps says that the call has left work for a repetition.
 	NeedsMoreSteps bool
 	// Finished lists the groups that the call has ended.
 	Finished []FinishedGroup
@@ -90,13 +91,10 @@ func NewLoadCall(id channel.ID, after uint64, maxSize int) *Call {
 	})
 }
 
-// NewRetryCall returns a call that applies the blocked amounts that now fit, and releases the groups whose channels have opened.
+// NewRetryCall returns a call that applies the blocked amounts that now fit, and sends the groups and displaced entries whose channels have opened.
 func NewRetryCall() *Call {
 	call := newChannelCall("cascade.retry", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
-		if err := e.retryBlocked(); err != nil {
-			return err
-		}
-		return e.retryReleases(result)
+		return cmp.Or(e.retryBlocked(), e.retryDisplaced(result), e.retryReleases(result))
 	})
 	call.mayWriteAnyKey = true
 	return call

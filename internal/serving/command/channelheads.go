@@ -15,7 +15,7 @@ import (
 //	channel:       source (2 bytes), destination (2 bytes)
 //	position:      number, hash, total, size
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
-//	               last refund, credit GTID, agreed epoch, journal time, stop (text)
+//	               last refund, credit GTID, agreed epoch, journal time, displacement count, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
 //	               last rejection, source epoch, journal time
 
@@ -59,7 +59,7 @@ func (e *execution) putElement(key, value []byte) {
 
 func (e *execution) putOutbound(head *channel.Outbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Settled), head.RefundedTotal, head.Rejections, head.LastRefund)
-	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal))
+	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal), head.DisplacementCount)
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixOutbound, head.ID), append(value, head.Stop...))
 }
 
@@ -67,7 +67,7 @@ func decodeOutbound(id channel.ID, encoded []byte) (channel.Outbound, error) {
 	input := decoder{remaining: encoded}
 	head := channel.Outbound{
 		ID: id, Settled: input.readPosition(), RefundedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRefund: input.readUvarint(),
-		CreditedAt: input.readGTID(), AgreedEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()),
+		CreditedAt: input.readGTID(), AgreedEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), DisplacementCount: input.readUvarint(),
 	}
 	head.Stop = channel.Stop(input.remaining)
 	return head, input.err

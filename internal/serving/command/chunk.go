@@ -70,7 +70,7 @@ func (i *Interpreter) FlushOutbox(transaction Transaction) {
 	e.transaction, e.gtid = transaction, transaction.GTID()
 	for _, destination := range slices.Sorted(maps.Keys(i.state.outbound)) {
 		if end := i.state.outbound[destination]; len(end.unflushed.Entries) > 0 {
-			end.Journal = e.putJournal(reservedOutbound, end.ID, end.unflushed, end.Sent.Number, end.Journal)
+			end.Journal = e.putJournal(reservedOutbound, end.ID, end.unflushed, end.Sent.Number, end.Journal, end.DisplacementCount)
 			index := chunkIndex{end.Sent, end.Journal, end.hasLegs, end.sequences}
 			e.putElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixChunk, end.ID, end.Sent.Number), index.append(e.writeBuffer[:0]))
 			end.unflushed.Entries, end.sequences, end.lastSequence, end.hasLegs = end.unflushed.Entries[:0], end.sequences[:0], 0, false

@@ -29,6 +29,8 @@ const (
 	prefixGroup        byte = 0x19
 	prefixLeg          byte = 0x1a
 	prefixWaitingGroup byte = 0x1b
+	prefixDisplaced    byte = 0x1c
+	prefixMoved        byte = 0x1d
 )
 
 // The byte after a collection's id selects one of its indexes.

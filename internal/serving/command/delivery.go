@@ -28,6 +28,9 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		stored, isFenced := head, delivery.SourceEpoch < head.SourceEpoch
 		if !isFenced {
 			head.SourceEpoch = delivery.SourceEpoch
+		}
+		// A delivery that was meant for a lost history of this shard may have been decided there, and settled.
+		if !isFenced && delivery.DestinationEpoch <= e.gtid.Epoch && !e.getHistory().HasRecoveryAfter(delivery.DestinationEpoch) {
 			if err := e.applyEntries(&head, channel.Batch{Previous: delivery.Previous, Entries: delivery.Entries}, false); err != nil {
 				return err
 			}
@@ -90,7 +93,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 		e.putRejection(head.ID, rejection)
 	}
 	if len(decided.Entries) > 0 {
-		head.Journal = e.putJournal(reservedInbound, head.ID, decided, head.Applied.Number, head.Journal)
+		head.Journal = e.putJournal(reservedInbound, head.ID, decided, head.Applied.Number, head.Journal, 0)
 	}
 	return nil
 }

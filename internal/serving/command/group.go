@@ -13,16 +13,17 @@ import (
 )
 
 // A group is the debited legs of one ATOMIC, named by a hash of its GTID. It asks each destination for a promise.
-// A rejection refunds every leg. The last promise releases them, and they can then only be credited. A
+// With the last answer, a rejection refunds every leg. Otherwise that releases them, and they can then only be credited. A
 // promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
 //
-//	progress: prefixGroup, group (8 bytes) -> is released, then three lists of uvarints:
+//	progress: prefixGroup, group (8 bytes) -> is released, index and status of the first refused leg, then three lists of uvarints:
 //	          awaited promises and awaited credits (source, destination, number), credit tokens
 //	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
-//	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel delays the release
+//	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel delays the refund or release
 
 type groupProgress struct {
 	isReleased        bool
+	refusal           legRefusal
 	promises, credits []paymentRoute
 	creditTokens      []gtid.Token
 }
@@ -39,6 +40,7 @@ func (e *execution) putGroup(group uint64, progress groupProgress) {
 	if progress.isReleased {
 		value[0] = 1
 	}
+	value = appendUvarints(value, uint64(progress.refusal.index), uint64(progress.refusal.status))
 	for _, routes := range [][]paymentRoute{progress.promises, progress.credits} {
 		value = appendUvarints(value, uint64(len(routes)))
 		for _, route := range routes {
@@ -57,7 +59,7 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 		return progress, false, err
 	}
 	input := decoder{remaining: encoded}
-	progress.isReleased = input.readUvarint() == 1
+	progress.isReleased, progress.refusal = input.readUvarint() == 1, legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
 	for _, routes := range []*[]paymentRoute{&progress.promises, &progress.credits} {
 		for count := input.readUvarint(); count > 0 && input.err == nil; count-- {
 			*routes = append(*routes, input.readRoute())
@@ -69,8 +71,8 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 	return progress, true, input.err
 }
 
-func (e *execution) startGroup(collector *legCollector) error {
-	var progress groupProgress
+func (e *execution) startGroup(collector *legCollector, refusal legRefusal) error {
+	progress := groupProgress{refusal: refusal}
 	clear(collector.amountByPayee)
 	for _, leg := range collector.legs {
 		if destination := e.primary.GetKeyOwner(leg.To); destination != e.primary.Shard {
@@ -104,6 +106,10 @@ type heldLeg struct {
 	elementKey []byte
 }
 
+func (l heldLeg) getIndex() int {
+	return int(binary.BigEndian.Uint32(l.elementKey[len(l.elementKey)-4:]))
+}
+
 func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
 	var decodeErr error
 	err = e.reader.IterateElements(newGroupKey(prefixLeg, group), newGroupKey(prefixLeg, group+1), false, func(key, value []byte) bool {
@@ -127,7 +133,7 @@ func (e *execution) deleteLegs(legs []heldLeg) error {
 	return err
 }
 
-// settleLeg applies the outcome of entry, a promise or a promised credit. Its group may be refunded already, or lost in a forced failover.
+// settleLeg applies the outcome of entry, a promise or a promised credit. Its group may be lost in a forced failover.
 func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status paymentStatus, creditedAt gtid.GTID, result *ChannelResult) error {
 	progress, _, err := e.readGroup(entry.Group)
 	awaited := &progress.promises
@@ -140,9 +146,23 @@ func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status p
 		return err
 	}
 	if *awaited = slices.Delete(*awaited, index, index+1); status != paymentOK {
-		return e.refundGroup(entry.Group, Outcome{Reason: channel.Reason(status), RejectedKey: bytes.Clone(entry.Key)}, result)
+		legs, err := e.listLegs(entry.Group)
+		if err != nil {
+			return err
+		}
+		// The order in which the answers arrive must not decide the reply.
+		for _, leg := range legs {
+			if bytes.Equal(leg.Key, entry.Key) && (progress.refusal.status == paymentOK || leg.getIndex() < progress.refusal.index) {
+				progress.refusal = legRefusal{leg.getIndex(), status}
+			}
+		}
 	}
-	return e.advanceGroup(entry.Group, progress, result)
+	isWaiting, err := e.advanceGroup(entry.Group, progress, result)
+	if isWaiting {
+		e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
+		e.putGroup(entry.Group, progress)
+	}
+	return err
 }
 
 func (p *groupProgress) setCreditToken(token gtid.Token) {
@@ -153,12 +173,12 @@ func (e *execution) getGroupRoute(group uint64) paymentRoute {
 	return paymentRoute{channel.ID{Source: e.primary.Shard, Destination: e.primary.Shard}, group}
 }
 
-func (e *execution) refundGroup(group uint64, outcome Outcome, result *ChannelResult) error {
-	legs, err := e.listLegs(group)
+func (e *execution) refundGroup(group uint64, legs []heldLeg, refusal legRefusal, result *ChannelResult) (err error) {
+	outcome := Outcome{Reason: channel.Reason(refusal.status)}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		status := paymentAborted
-		if bytes.Equal(legs[index].Key, outcome.RejectedKey) {
-			status = paymentStatus(outcome.Reason)
+		if legs[index].getIndex() == refusal.index {
+			status, outcome.RejectedKey = refusal.status, legs[index].Key
 		}
 		err = e.refundPayment(e.getGroupRoute(group), &legs[index].Entry, status)
 	}
@@ -172,14 +192,27 @@ func (e *execution) finishGroup(group uint64, outcome Outcome, result *ChannelRe
 	result.Finished = append(result.Finished, FinishedGroup{group, outcome})
 }
 
-// advanceGroup stores progress, after it has released the legs if it has every promise.
-func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) error {
+// advanceGroup stores progress, after it has refunded or released the legs if it has every answer. It does nothing
+// while the channel of a leg is stopped: a forced failover may have lost a release, of which that destination has the proof.
+func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
 	if len(progress.promises) == 0 && !progress.isReleased {
-		if err := e.releaseLegs(group, &progress); err != nil {
-			return err
+		legs, err := e.listLegs(group)
+		heads := make([]*outboundEnd, len(legs))
+		for index := 0; index < len(legs) && err == nil; index++ {
+			if destination := e.primary.GetKeyOwner(legs[index].To); destination != e.primary.Shard {
+				if heads[index], err = e.getOutbound(destination); err == nil && heads[index].Stop != "" {
+					return true, nil
+				}
+			}
 		}
-		if !progress.isReleased {
-			e.putElement(newGroupKey(prefixWaitingGroup, group), nil)
+		if err == nil && progress.refusal.status != paymentOK {
+			return false, e.refundGroup(group, legs, progress.refusal, result)
+		}
+		if err != nil {
+			return false, err
+		}
+		if err := e.releaseLegs(group, legs, heads, &progress); err != nil {
+			return false, err
 		}
 	}
 	if progress.isReleased && len(progress.credits) == 0 {
@@ -187,20 +220,11 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 	} else {
 		e.putGroup(group, progress)
 	}
-	return nil
+	return false, nil
 }
 
-// releaseLegs does nothing while the channel of a leg is stopped: a lost release may have used its next numbers.
-func (e *execution) releaseLegs(group uint64, progress *groupProgress) error {
-	legs, err := e.listLegs(group)
-	heads := make([]*outboundEnd, len(legs))
-	for index := 0; index < len(legs) && err == nil; index++ {
-		if destination := e.primary.GetKeyOwner(legs[index].To); destination != e.primary.Shard {
-			if heads[index], err = e.getOutbound(destination); err == nil && heads[index].Stop != "" {
-				return nil
-			}
-		}
-	}
+// releaseLegs takes the channel of each leg, or nil for one in this shard.
+func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundEnd, progress *groupProgress) (err error) {
 	var encodedLegs channel.Entries
 	for _, leg := range legs {
 		encodedLegs = leg.Append(encodedLegs)
@@ -226,10 +250,10 @@ func (e *execution) retryReleases(result *ChannelResult) error {
 		group := binary.BigEndian.Uint64(keys[index][1:])
 		progress, found, readErr := e.readGroup(group)
 		if err = readErr; err == nil && found && !progress.isReleased {
-			if err = e.releaseLegs(group, &progress); err != nil || !progress.isReleased {
+			var isWaiting bool
+			if isWaiting, err = e.advanceGroup(group, progress, result); isWaiting {
 				continue
 			}
-			err = e.advanceGroup(group, progress, result)
 		}
 		e.hasWritten = true
 		e.transaction.DeleteElement(keys[index])
@@ -245,7 +269,9 @@ func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHel
 		return false, err
 	}
 	progress, _, err := e.readGroup(entry.Group)
-	progress.credits = append(progress.credits, route)
+	// Every destination had promised, whatever one that has lost its promise answers now.
+	progress.credits, progress.promises, progress.refusal = append(progress.credits, route), nil, legRefusal{}
+	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
 	e.putGroup(entry.Group, progress)
 	return true, cmp.Or(err, e.deleteLegs(legs[index:index+1]))
 }

@@ -108,7 +108,7 @@ type primaryState struct {
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
 	// These are the cursors of listNextElements.
-	blockedCursor, waitingCursor []byte
+	blockedCursor, waitingCursor, displacedCursor []byte
 }
 
 // NewInterpreter returns an Interpreter that has executed nothing.

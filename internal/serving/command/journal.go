@@ -22,14 +22,17 @@ var ErrJournalExpired = errors.New("the channel's journal has expired")
 
 func newJournalKey(kind byte, id channel.ID, last uint64, timeMs int64) []byte {
 	var uuid []byte
-	if timeMs != 0 {
+	if timeMs < 0 {
+		uuid = fmt.Append(nil, timeMs)
+	} else if timeMs > 0 {
 		uuid = fmt.Appendf(nil, "%08x-%04x-7000-8000-000000000000", timeMs>>16, timeMs&0xffff)
 	}
 	return newReservedKey(kind, paymentRoute{id, last}, uuid)
 }
 
 // putJournal stores batch, which ends with the entry last, and returns the time in its key. previousTimeMs is that of the batch before it.
-func (e *execution) putJournal(kind byte, id channel.ID, batch channel.Batch, last uint64, previousTimeMs int64) (timeMs int64) {
+// An untimed key has -displacementCount instead, because a displaced batch may have ended with the same number.
+func (e *execution) putJournal(kind byte, id channel.ID, batch channel.Batch, last uint64, previousTimeMs int64, displacementCount uint64) (timeMs int64) {
 	value := appendUvarints(appendGTID(append(e.journalBuffer[:0], byte(kindJournal), 0), e.gtid), uint64(previousTimeMs))
 	value = appendUvarints(appendPosition(value, batch.Previous), uint64(len(batch.Rejected)))
 	for _, rejection := range batch.Rejected {
@@ -38,10 +41,10 @@ func (e *execution) putJournal(kind byte, id channel.ID, batch channel.Batch, la
 	value = append(value, batch.Entries...)
 	e.journalBuffer, e.hasWritten = value, true
 	if !e.primary.RequiresTimedKeys {
-		e.transaction.PutRecord(newJournalKey(kind, id, last, 0), e.journalBuffer)
-		return 0
+		e.transaction.PutRecord(newJournalKey(kind, id, last, -int64(displacementCount)), e.journalBuffer)
+		return -int64(displacementCount)
 	}
-	timeMs = max(e.transaction.Clock().Latest.UnixMilli(), int64(e.transaction.Horizons().Time), 1)
+	timeMs = max(e.transaction.Clock().Latest.UnixMilli(), int64(e.transaction.Horizons().Time), 1) + int64(displacementCount)
 	e.transaction.PutTimedRecord(newJournalKey(kind, id, last, timeMs), e.journalBuffer)
 	return timeMs
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // An ATOMIC with a payment that leaves its slot debits all its legs before it credits any, wherever the
-// payees are. If it has several legs and some leave the shard, they become a group (group.go).
+// payees are. The first failing debit aborts it, or else the first refusing payee, which uses up every leg's key.
+// If it has several legs and some leave the shard, they become a group (group.go).
 
 // MaxCrossSlotLegCount is the number of payments of one ATOMIC that may leave its slot.
 const MaxCrossSlotLegCount = 16
@@ -92,8 +93,15 @@ func runCrossSlotBody(e *execution, call *Call) error {
 	if e.collector = nil; err != nil {
 		return err
 	}
-	if leavesShard {
-		return e.startGroup(collector)
+	refusal, err := e.checkLocalPayees(collector.legs)
+	isRemote := func(leg channel.Entry) bool { return e.primary.GetKeyOwner(leg.To) != e.primary.Shard }
+	switch {
+	case err != nil || e.precomputation.isRecording():
+		return err
+	case refusal.status != paymentOK && !slices.ContainsFunc(collector.legs[:refusal.index], isRemote):
+		return e.declineLegs(call.queued[call.conditionCount:], refusal)
+	case leavesShard:
+		return e.startGroup(collector, refusal)
 	}
 	for _, leg := range collector.legs {
 		if err := e.forceAmount(leg.To, leg.Amount); err != nil {
@@ -101,6 +109,43 @@ func runCrossSlotBody(e *execution, call *Call) error {
 		}
 	}
 	return nil
+}
+
+// legRefusal is a payee's refusal of the leg at index among a request's payments. It is zero if there is none.
+type legRefusal struct {
+	index  int
+	status paymentStatus
+}
+
+// checkLocalPayees returns the first refusal in this shard.
+func (e *execution) checkLocalPayees(legs []channel.Entry) (legRefusal, error) {
+	amountByPayee := map[string]int64{}
+	for index, leg := range legs {
+		if amountByPayee[string(leg.To)] += leg.Amount; e.primary.GetKeyOwner(leg.To) == e.primary.Shard {
+			if _, status, err := e.checkCredit(leg.To, amountByPayee[string(leg.To)]); status != paymentOK || err != nil {
+				return legRefusal{index, status}, err
+			}
+		}
+	}
+	return legRefusal{}, nil
+}
+
+// declineLegs undoes the debits, and stores the outcomes that the refund of a group would.
+func (e *execution) declineLegs(commands []*Call, refusal legRefusal) (abort error) {
+	e.rollBack()
+	legIndex := 0
+	for index, command := range commands {
+		if command.spec != transferSpec {
+			continue
+		}
+		status := paymentAborted
+		if legIndex == refusal.index {
+			status, abort = refusal.status, commandFailure{index, refusal.status.getReply()}.formatAbort()
+		}
+		e.putPayment(command, paymentKeyState{}, status)
+		legIndex++
+	}
+	return abort
 }
 
 // debitLeg is runTransfer for a new payment of an ATOMIC that has a collector.
@@ -113,9 +158,6 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 	earlierAmount := collector.amountByPayee[string(leg.To)]
 	if status == paymentOK && earlierAmount > math.MaxInt64-leg.Amount {
 		status = paymentOverflow
-	}
-	if err == nil && status == paymentOK && e.primary.GetSlotOwner(call.transfer.toSlot) == e.primary.Shard {
-		_, status, err = e.checkCredit(leg.To, earlierAmount+leg.Amount)
 	}
 	if err != nil {
 		return err
@@ -133,21 +175,21 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 	return nil
 }
 
-// findRefundedLeg returns the error of an ATOMIC whose payments an earlier request has debited and had refunded, or nil.
-func (e *execution) findRefundedLeg(commands []*Call) error {
+// findDeclinedLeg returns the error of an ATOMIC of which an earlier request has had a payment declined or refunded, or nil.
+func (e *execution) findDeclinedLeg(commands []*Call) error {
 	var abort error
 	for index, command := range commands {
 		if command.spec != transferSpec {
 			continue
 		}
-		state, err := e.findPayment(command)
+		_, err := e.findPayment(command)
 		decline, isDecline := errors.AsType[replyError](err)
 		switch {
 		case err != nil && !isDecline:
 			return err
-		case state.isRefunded && decline != paymentAborted.getReply():
+		case decline.isFinal() && decline != paymentAborted.getReply():
 			return commandFailure{index, decline}.formatAbort()
-		case state.isRefunded && abort == nil:
+		case decline.isFinal() && abort == nil:
 			abort = commandFailure{index, decline}.formatAbort()
 		}
 	}
@@ -158,7 +200,7 @@ func (e *execution) findRefundedLeg(commands []*Call) error {
 func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate bool) error {
 	commands := call.queued[call.conditionCount:]
 	reply := &atomicReply{stored: bytes.Clone(stored.reply)}
-	if err := e.findRefundedLeg(commands); err != nil {
+	if err := e.findDeclinedLeg(commands); err != nil {
 		return err
 	}
 	ticket, pendingRoutes := Ticket{token: e.newToken(stored.gtid), IsDecided: true}, map[paymentRoute]bool{}

@@ -90,7 +90,7 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 func (e *execution) readPaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
 	fields, err := decodePaymentFields(paymentKey, value)
 	if record, _ := decodePaymentRecord(value); err == nil && record.status == paymentSent {
-		record.status, err = e.findOutcome(paymentKey, record.route)
+		err = e.updateRecord(paymentKey, &record)
 		fields[slices.IndexFunc(fields, func(field Field) bool { return field.Name == "status" })].Value = []byte(record.status.String())
 	}
 	return fields, err

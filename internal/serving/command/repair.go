@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,15 +44,29 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 }
 
 // NewRestoreCall returns a call that debits, on the source, the payments of a batch of the destination's
-// journal again, whatever the balances. Their next settlement refunds the rejected ones.
+// journal again, whatever the balances. Their next settlement refunds the rejected ones. If the source has other
+// entries under their numbers, it displaces those first, and may then report NeedsMoreSteps instead.
 func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 	call := newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
 		head, err := e.getOutbound(id.Destination)
 		if err != nil {
 			return err
 		}
+		// Without a head, ReadChannels would not list the entries.
+		defer func() { e.putOutbound(&head.Outbound) }()
+		if result.NeedsMoreSteps = len(head.unflushed.Entries) > 0; result.NeedsMoreSteps {
+			return nil // Its comparisons need chunks.
+		}
+		isDiverged, err := e.hasOtherEntries(head, batch)
+		if err == nil && isDiverged && head.ID == id && head.Stop.NeedsRepair() {
+			err = e.displaceEntries(head, batch.Previous.Number)
+			isDiverged, result.NeedsMoreSteps = false, head.Sent.Number > batch.Previous.Number
+		}
+		if err != nil || result.NeedsMoreSteps {
+			return err
+		}
 		rest := batch.SkipTo(head.Sent.Number)
-		if head.ID != id || len(rest.Entries) > 0 && !rest.Previous.Matches(head.Sent) {
+		if isDiverged || head.ID != id || len(rest.Entries) > 0 && !rest.Previous.Matches(head.Sent) {
 			result.Err = fmt.Errorf("restore after number=%d of channel=%s: %w", head.Sent.Number, id, ErrBatchMismatch)
 			return nil
 		}
@@ -60,8 +75,6 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 				return err
 			}
 		}
-		// Without a head, ReadChannels would not list the entries.
-		e.putOutbound(&head.Outbound)
 		result.Heads = []channel.Outbound{head.Outbound}
 		return nil
 	})
@@ -70,6 +83,9 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 }
 
 func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
+	if displaced, found, err := e.findDisplaced(entry); found || err != nil {
+		return cmp.Or(err, e.placeDisplaced(displaced, route))
+	}
 	if entry.Kind == channel.KindPromise {
 		return nil
 	}
@@ -102,6 +118,9 @@ func (e *execution) restoreGroup(entry *channel.Entry, result *ChannelResult) er
 }
 
 func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
+	if isAdopted, err := e.adoptDebit(route, entry); isAdopted || err != nil {
+		return err
+	}
 	if err := e.forceAmount(entry.From, -entry.Amount); err != nil {
 		return err
 	}

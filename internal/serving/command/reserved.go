@@ -57,7 +57,14 @@ func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry,
 	return nil
 }
 
-// findOutcome returns the present status of the payment at key, whose record has the status paymentSent and route.
+// updateRecord gives the record of the payment at key, whose status is paymentSent, its present route and status.
+func (e *execution) updateRecord(key []byte, record *paymentRecord) (err error) {
+	if record.route, err = e.findRoute(key, record.route); err == nil && record.route.number != 0 {
+		record.status, err = e.findOutcome(key, record.route)
+	}
+	return err
+}
+
 func (e *execution) findOutcome(key []byte, route paymentRoute) (paymentStatus, error) {
 	if route.isGroup() {
 		if _, found, err := e.readGroup(route.number); err != nil || found {

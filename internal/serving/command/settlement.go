@@ -58,7 +58,6 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 
 // compareEnds returns "" if the destination has decided a prefix of this end's entries, with all of its settled outcomes.
 func (e *execution) compareEnds(head *channel.Outbound, receipt *channel.Receipt) (channel.Stop, error) {
-	expected := head.Settled
 	switch applied := receipt.Applied.Number; {
 	case receipt.IsFenced:
 		return channel.StopFenced, nil
@@ -66,11 +65,10 @@ func (e *execution) compareEnds(head *channel.Outbound, receipt *channel.Receipt
 		return channel.StopLostCredits, nil
 	case applied > head.Sent.Number:
 		return channel.StopLostDebits, nil
-	case applied > head.Settled.Number:
-		var err error
-		if expected, err = e.findPosition(head.ID, applied); err != nil {
-			return "", err
-		}
+	}
+	expected, err := e.findPosition(head, receipt.Applied.Number)
+	if err != nil {
+		return "", err
 	}
 	rejectionHash := head.Rejections
 	for _, rejection := range receipt.Rejected {
@@ -91,17 +89,20 @@ func isRejectionReason(reason channel.Reason) bool {
 	return paymentStatus(reason) >= paymentUnknownTo && paymentStatus(reason) <= paymentNotInteger
 }
 
-// findPosition returns the position after an unsettled entry.
-func (e *execution) findPosition(id channel.ID, number uint64) (channel.Position, error) {
+// findPosition returns the position after the entry number, which is from head.Settled to the last chunk.
+func (e *execution) findPosition(head *channel.Outbound, number uint64) (channel.Position, error) {
+	if number == head.Settled.Number {
+		return head.Settled, nil
+	}
 	var chunk chunkIndex
-	err := listChunks(e.reader, id, number-1, false, func(index chunkIndex) bool {
+	err := listChunks(e.reader, head.ID, number-1, false, func(index chunkIndex) bool {
 		chunk = index
 		return false
 	})
 	if err != nil || chunk.end.Number <= number {
 		return chunk.end, err
 	}
-	rest, err := readChunk(e.reader, id, chunk, number)
+	rest, err := readChunk(e.reader, head.ID, chunk, number)
 	return rest.Previous, err
 }
 

@@ -170,8 +170,8 @@ func (e *execution) writePaymentReply(status string, id gtid.GTID) {
 // paymentKeyState describes a payment key that has paid, or whose outcome is not stored yet.
 type paymentKeyState struct {
 	// isPaid says that the amount was debited at paidAt, and has not been refunded. It may still be if isPending.
-	isPaid, isPending, isRefunded bool
-	paidAt                        gtid.GTID
+	isPaid, isPending bool
+	paidAt            gtid.GTID
 	// route is zero unless the payment has left the shard, or is in a group.
 	route paymentRoute
 	// obstacle is paymentWrongType or paymentFutureID if the key itself causes a decline.
@@ -197,12 +197,12 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 	case !bytes.Equal(record.terms, call.transfer.terms):
 		return state, errPaymentConflict
 	case record.status == paymentSent:
-		if record.status, err = e.findOutcome(call.operands[paymentKeyIndex], record.route); err != nil {
+		if err := e.updateRecord(call.operands[paymentKeyIndex], &record); err != nil {
 			return state, err
 		}
 	}
 	if record.status != paymentOK && record.status != paymentSent {
-		return paymentKeyState{isRefunded: record.route.number != 0}, record.status.getReply()
+		return state, record.status.getReply()
 	}
 	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, paidAt: record.gtid, route: record.route}, nil
 }

@@ -97,10 +97,8 @@ func (d *Dispatcher) HandleReceipt(receipt channel.Receipt) {
 // HandleReconnect reports that deliveries to destination were lost, and that new ones can arrive.
 func (d *Dispatcher) HandleReconnect(destination int) {
 	s := d.getSender(destination)
-	if len(s.flights) > 0 || s.failureCount > 0 {
-		s.rewind(0)
-		s.advance()
-	}
+	s.rewind(0) // Even an idle channel asks, because a forced failover may have lost credits.
+	s.advance()
 }
 
 // IsUnconfirmed reports whether the channel to destination is known to wait for its first receipt.
@@ -168,8 +166,16 @@ func (d *Dispatcher) survey() {
 			s.advance()
 		}
 		if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0) && !d.isRetrying {
-			d.isRetrying = true
-			d.execute(command.NewRetryCall(), func(*command.ChannelResult) { d.isRetrying = false })
+			d.retryHeld()
+		}
+	})
+}
+
+func (d *Dispatcher) retryHeld() {
+	d.isRetrying = true
+	d.execute(command.NewRetryCall(), func(result *command.ChannelResult) {
+		if d.isRetrying = false; result != nil && result.NeedsMoreSteps {
+			d.retryHeld()
 		}
 	})
 }

@@ -218,7 +218,7 @@ func (c *cluster) repair(destination int) (overdrafts []string) {
 		for _, batch := range c.readJournal(0, outbound.ID, inbound.Applied.Number) {
 			c.commitRepair(destination, command.NewReplayCall, outbound.ID, batch)
 		}
-		for _, batch := range c.readJournal(destination, outbound.ID, outbound.Sent.Number) {
+		for _, batch := range c.readJournal(destination, outbound.ID, outbound.Settled.Number) {
 			overdrafts = append(overdrafts, c.commitRepair(0, command.NewRestoreCall, outbound.ID, batch).Overdrafts...)
 		}
 	}
@@ -239,6 +239,9 @@ func (c *cluster) commitRepair(index int, newCall func(channel.ID, channel.Batch
 		c.Fatal(err)
 	}
 	result := c.shards[index].commit(call)
+	for result.NeedsMoreSteps {
+		result = c.shards[index].commit(call)
+	}
 	if result.Err != nil {
 		c.Fatal(result.Err)
 	}

@@ -222,6 +222,24 @@ func TestOneRejectionRefundsEveryLeg(t *testing.T) {
 	}
 }
 
+func TestAbortDoesNotDependOnTheShardsOfThePayees(t *testing.T) {
+	payees := []string{"{0}", "{0b}", "{1}", "{2}"}
+	for _, first := range payees[1:] {
+		for _, second := range payees {
+			c := newCluster(t)
+			c.expect("HSET "+second+"hash field value", ":1")
+			legs := []string{"TRANSFER {0}l0 {0}a " + first + "a 1", "TRANSFER {0}l1 {0}a " + first + "unknown 1", "TRANSFER {0}l2 {0}a " + second + "hash 1"}
+			c.expect(formatAtomic("debit", legs[1], "TRANSFER {0}large {0}a "+second+"hash 100"), "-EXECABORT index=1 code=INSUFFICIENT ...")
+			c.expect(formatAtomic("first", legs...), "-EXECABORT index=1 code=NOACCOUNT ...")
+			c.expect(formatAtomic("second", legs...), "-EXECABORT index=1 code=NOACCOUNT ...")
+			c.expect(legs[0], "-ABORTED ...")
+			c.expect(legs[1], "-NOACCOUNT ...")
+			c.expect(legs[2], "-ABORTED ...")
+			c.expectBalances(100, 100, 100, 100)
+		}
+	}
+}
+
 func TestLoneLegNeedsNoPromise(t *testing.T) {
 	c := newCluster(t)
 	c.expect(formatAtomic("paid", "GET {0}a", "TRANSFER {0}p {0}a {1}a 1"), "*3 ok @0 *2 100 *3 ok @0 @1")

@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,6 +165,10 @@ func TestEndsWithDifferentOutcomesStayStopped(t *testing.T) {
 	c.isLost = nil
 	c.run(5 * time.Second)
 	forceFailover()
+	if receipt := c.deliver(*delayed); receipt.Applied.Number != 0 {
+		t.Fatalf("receipt=%+v for a delivery to the lost history", receipt)
+	}
+	delayed.DestinationEpoch = c.shards[1].store.Next.Epoch
 	c.deliver(*delayed) // It is rejected this time, and the source has settled it as credited.
 	c.run(11 * time.Second)
 	c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL diverged")
@@ -173,7 +178,7 @@ func TestDestinationDecidesOnlyItsOwnSlots(t *testing.T) {
 	c := newCluster(t)
 	entry := channel.Entry{Kind: channel.KindCredit, Amount: 1, Key: []byte("p"), From: []byte("a"), To: []byte(tags.Replace("{2}a"))}
 	header := channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: c.shards[0].store.Next.Epoch}
-	if receipt := c.deliver(channel.Delivery{Header: header, Entries: entry.Append(nil)}); receipt.Applied.Number != 0 {
+	if receipt := c.deliver(channel.Delivery{Header: header, DestinationEpoch: c.shards[1].store.Next.Epoch, Entries: entry.Append(nil)}); receipt.Applied.Number != 0 {
 		t.Fatalf("receipt=%+v for an account of another shard", receipt)
 	}
 }
@@ -211,5 +216,77 @@ func TestLostGroupIsRestoredWithAllItsLegs(t *testing.T) {
 				t.Fatalf("state=%+v after the repair", state)
 			}
 		}
+	}
+}
+
+// A deposed primary has debited payments that never left it. Its successor has made some of them, and others, before it was lost.
+func TestUndeliveredEntriesGiveWayToThoseOfTheDestination(t *testing.T) {
+	group := formatAtomic("legs", "TRANSFER {0}l1 {0}a {1}a 1", "TRANSFER {0}l2 {0}a {2}a 2", "TRANSFER {0}l3 {0}a {0b}a 4")
+	requests := map[rune]string{
+		'a': "TRANSFER {0}both {0}a {1}a 8", 'b': "TRANSFER {0}deposed {0}a {1}a 16", 'c': "TRANSFER {0}successor {0}a {1}a 32",
+		'r': "TRANSFER {0}rejected {0}a {1}unknown 5", 'g': group,
+	}
+	for _, histories := range [][2]string{{"abg", "car"}, {"rbag", "gc"}, {"b", "rcag"}, {"abgr", "agc"}} {
+		c := newCluster(t)
+		c.expect("TRANSFER {0}settled {0}a {1}a 1", "*3 ok @0 @1")
+		electSuccessor := c.saveShard(0)
+		c.isLost = func(channel.Delivery) bool { return true }
+		for _, name := range histories[0] {
+			c.send(requests[name])
+		}
+		forceFailover := c.saveShard(0)
+		electSuccessor()
+		c.isLost = nil
+		c.run(time.Second)
+		for _, name := range histories[1] {
+			c.send(requests[name])
+		}
+		forceFailover()
+		c.run(2 * time.Second)
+		c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL ...")
+		for _, destination := range []int{2, 1} {
+			c.repair(destination)
+			if destination == 1 {
+				c.expect("HGET {0}deposed status", "pending")
+			}
+			c.run(5 * time.Second)
+		}
+		c.expectBalances(36, 104, 158, 102)
+		for _, name := range "abc" {
+			c.expect(requests[name], "*3 duplicate @0 @1")
+		}
+		c.expect(requests['r'], "-NOACCOUNT ...")
+		c.expect(strings.Replace(group, "legs", "retry", 1), "*3 duplicate @0 *0")
+		if report := c.shards[0].dispatcher.GetReport(); len(report.Channels) > 0 || c.readChannels(0).Held != (channel.Held{}) {
+			t.Fatalf("report=%+v and held=%+v after the repair", report, c.readChannels(0).Held)
+		}
+		c.readJournal(0, channel.ID{Destination: 1}, 0)
+	}
+}
+
+func TestGroupWithALostReleaseIsNotRefunded(t *testing.T) {
+	request := formatAtomic("legs", "TRANSFER {0}l1 {0}a {1}a 1", "TRANSFER {0}l2 {0}a {2}opened 2")
+	for _, isRejectedBeforeRepair := range []bool{true, false} {
+		c := newCluster(t)
+		losePromise := c.saveShard(2)
+		c.expect("SET {2}opened 0", "+OK")
+		c.isLost = dropTo(2)
+		c.expect(request, "*3 pending @0 *0")
+		loseRelease := c.saveShard(0)
+		c.isLost = nil
+		c.run(5 * time.Second)
+		c.expectBalances(97, 100, 101, 100)
+		losePromise()
+		if loseRelease(); !isRejectedBeforeRepair {
+			c.isLost = dropTo(2)
+		}
+		c.run(5 * time.Second)
+		c.expect(request, "*3 pending @0 *0")
+		c.repair(1)
+		c.isLost = nil
+		c.run(5 * time.Second)
+		c.expect(request, "*3 ok @0 ...")
+		c.expectBalances(97, 100, 101, 100)
+		c.expect("GET {2}opened", "2")
 	}
 }

@@ -104,13 +104,25 @@ func (s *sender) updateHead(head channel.Outbound) {
 	if !s.hasHead && head.Stop == "" && head.Sent == head.Settled {
 		s.probeAt = s.dispatcher.now + idleProbeInterval
 	}
-	if s.raiseLast(head.Sent.Number); s.hasHead && head.Settled.Number < s.head.Settled.Number {
+	if s.hasHead && (head.Settled.Number < s.head.Settled.Number || head.DisplacementCount < s.head.DisplacementCount) {
 		return
+	}
+	if head.DisplacementCount > s.head.DisplacementCount {
+		s.head, s.last = head, head.Sent.Number
+		s.forgetUnsettled()
+	}
+	if s.raiseLast(head.Sent.Number); head.Stop.NeedsRepair() {
+		s.waits = nil // A repair may give their numbers to other payments. They end at their timeouts.
 	}
 	if s.head, s.hasHead = head, true; head.Settled.Number > s.delivered.Number {
 		s.advanceDelivered(head.Settled)
 	}
 	s.resolveWaits()
+}
+
+func (s *sender) forgetUnsettled() {
+	s.delivered, s.queue, s.queueSize, s.verifiedNumber = s.head.Settled, nil, 0, 0
+	s.rewind(0)
 }
 
 func (s *sender) advanceDelivered(position channel.Position) {
@@ -179,7 +191,7 @@ func (s *sender) send(maxCount int) {
 	d.lastSerial++
 	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number}), s.sentCount+count
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
-	d.options.Effects.Send(channel.Delivery{Header: header, Previous: previous, Entries: entries})
+	d.options.Effects.Send(channel.Delivery{Header: header, DestinationEpoch: s.head.CreditedAt.Epoch, Previous: previous, Entries: entries})
 }
 
 func (s *sender) load() {
@@ -216,7 +228,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	}
 	if s.verified, s.verifiedNumber = receipt, receipt.Applied.Number; !isKnown {
 		// Only a settlement can tell whether the destination is merely ahead of the queue.
-		s.delivered, s.queue, s.queueSize, s.verifiedNumber = s.head.Settled, nil, 0, 0
+		s.forgetUnsettled()
 	}
 	if isKnown && receipt.Applied.Number >= last {
 		s.failureCount = 0
@@ -226,7 +238,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	if s.unsettled == nil {
 		s.settleAt = now + settlementDelay
 	}
-	if !isKnown || receipt.IsFenced || s.head.Stop != "" || len(receipt.Rejected) > 0 || s.lastLeg > s.head.Settled.Number {
+	if s.failureCount > 0 || receipt.IsFenced || s.head.Stop != "" || len(receipt.Rejected) > 0 || s.lastLeg > s.head.Settled.Number {
 		s.settleAt = now
 	}
 	s.unsettled = &receipt

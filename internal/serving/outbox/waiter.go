@@ -53,11 +53,12 @@ func (w *Waiter) finish() {
 // stuck for the timeout, because its payments would otherwise occupy the connections that others need.
 func (d *Dispatcher) Await(waiter *Waiter) {
 	waiter.deadline, waiter.undecidedCount = d.now+waiter.Timeout, 1
+	isStuck := func(shard int) bool {
+		return shard != d.options.Shard && (d.getSender(shard).getDelay() > waiter.Timeout || d.getSender(shard).head.Stop.NeedsRepair())
+	}
 	for index := range waiter.Tickets {
 		added := wait{waiter, &waiter.Tickets[index], waiter.Tickets[index].Number}
-		if d.isClosed || added.ticket.HasDestination(func(shard int) bool {
-			return shard != d.options.Shard && d.getSender(shard).getDelay() > waiter.Timeout
-		}) {
+		if d.isClosed || added.ticket.HasDestination(isStuck) || added.number == 0 && added.ticket.Group == 0 {
 			continue
 		}
 		if waiter.undecidedCount++; added.ticket.Group != 0 {

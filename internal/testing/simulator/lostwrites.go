@@ -26,6 +26,9 @@ func (n *node) loseLeadingVoters() {
 	n.random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	survivors := slices.DeleteFunc(slices.Clone(members), func(member *node) bool { return member == n })
 	survivors = survivors[:min(2, len(survivors))]
+	if n.drawChance(0.3) {
+		survivors[0] = n // Its log then ends with frames that the others' next epoch has discarded.
+	}
 	lost := slices.DeleteFunc(members, func(member *node) bool { return slices.Contains(survivors, member) })
 	keepsRunning := n.drawChance(0.25)
 	n.tracef("FAULT", "lose_leading_voters node=%s lag=%s keeps_running=%t", n.id, lag, keepsRunning)

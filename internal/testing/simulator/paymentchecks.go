@@ -146,6 +146,7 @@ func (l *ledger) checkAllOrNothing(p *payment) {
 
 // checkRejection checks that a refund follows a committed transaction of a destination, which has
 // recorded a payment_key of the request while that payee was absent or had no room for the amount.
+// For a group's payee in the source shard, that transaction is the debit.
 func (l *ledger) checkRejection(p *payment) {
 	for _, moved := range p.legs {
 		m := l.getMovements(moved)
@@ -163,9 +164,14 @@ func (l *ledger) isRejected(p *payment, rejected *leg, debit, refund transaction
 		}
 	}
 	balances := l.balances[rejected.to]
+	couldRefuse := func(t transaction) bool {
+		return len(balances) == 0 || balances[0].id.Sequence > t.id.Sequence || l.wouldOverflow(rejected.to, amount, t.committedAt, t.committedAt)
+	}
+	if l.slots.GetKeyOwner(rejected.to.key) == debit.shardIndex {
+		return len(p.legs) > 1 && couldRefuse(debit)
+	}
 	return slices.ContainsFunc(l.records[l.slots.GetKeyOwner(rejected.to.key)], func(r record) bool {
-		return r.shardIndex != debit.shardIndex && debit.precedes(r.transaction) && r.precedes(refund) && bytes.Contains(r.value, []byte(rejected.key)) &&
-			(len(balances) == 0 || balances[0].id.Sequence > r.id.Sequence || l.wouldOverflow(rejected.to, amount, r.committedAt, r.committedAt))
+		return debit.precedes(r.transaction) && r.precedes(refund) && bytes.Contains(r.value, []byte(rejected.key)) && couldRefuse(r.transaction)
 	})
 }
 
