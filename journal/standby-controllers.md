@@ -10,7 +10,7 @@ and restarted every survivor, because a node reads the store's addresses and the
 | A separate, empty store in each standby region | Built. The nodes hold all that matters, so `recover-store` already rebuilds an empty store, and its fences have been in the simulator all along. The price is the audit log, drains and pins, as in the manual runbook. |
 
 **How a node finds the new store.** The first idea was a term for controller groups, saved on each node and spread by its own message. That is a second authority beside the store identity, and the two could disagree after a crash between their saves.
-So the group's name is part of the store identity. Whatever makes a node adopt a store tells it where that store is, in the same durable write: a controller's fence, or a survivor's signed recovery for an old voter that returns. No safety rule changed.
+So the group's name is part of the store identity. A controller that makes a node adopt a store thereby tells it where that store is, in the same durable write. No safety rule changed.
 
 A node with an empty disk has no identity. Trying the groups in turn would leave it on a returned home store that is empty. The leader in charge makes it adopt the store instead.
 
@@ -25,3 +25,7 @@ in which the survivors may be readers, and only a voter could contradict a recor
 
 **A missing guard.** A tester (a model) named the wrong region as stopped on a healthy cluster. No primary moved, but the standby took the control with its empty store, and a drain and the audit log were gone.
 A takeover is now refused while every shard has a primary, or while the group in charge has a working store.
+
+**A wrong guess.** We believed that an old voter which fences itself takes the new store's identity. It takes a placeholder, and waits for a controller. That placeholder read as the home group, in the latest generation.
+So when the old voters' ids sorted first, the standby stood down as home returned, and nobody fenced them properly: operators were locked out until a `recover-store`. Our own test passed only because its readers sorted first.
+A working primary's store now decides, and a placeholder counts for nothing.

@@ -56,7 +56,7 @@ func (s Shard) chooseRecoveryTarget(request adminapi.Request, source topology.No
 // followsOtherGroup reports whether node has adopted a store of another controller group, after the one of the record.
 func (s Shard) followsOtherGroup(node topology.NodeSpec) bool {
 	storeID := s.Health[node.ID].Status.Durable.StoreID
-	return s.Health[node.ID].Reachable && storeID != "" && !MissedRecovery(s, node.ID) &&
+	return s.Health[node.ID].Reachable && s.Health[node.ID].Status.Durable.HasStore() && !MissedRecovery(s, node.ID) &&
 		shard.GetControllerGroup(storeID) != shard.GetControllerGroup(s.Record.StoreID)
 }
 
@@ -70,21 +70,33 @@ func (s Shard) NeedsStoreAddress(id string) bool {
 func FindGroupInCharge(shards []Shard) (group string, isKnown bool) {
 	shardCounts := make(map[string]int)
 	for _, view := range shards {
-		nodes := view.selectNodes(func(node topology.NodeSpec) bool {
-			return view.Health[node.ID].Reachable && view.Health[node.ID].Status.Durable.StoreID != ""
-		})
-		if len(nodes) == 0 {
-			continue
+		if storeID := view.findLatestStoreID(); storeID != "" {
+			shardCounts[shard.GetControllerGroup(storeID)]++
 		}
-		latest := slices.MaxFunc(nodes, func(a, b topology.NodeSpec) int {
-			first, second := view.Health[a.ID], view.Health[b.ID]
-			return cmp.Or(cmp.Compare(first.getLatestKnownEpoch().Generation(), second.getLatestKnownEpoch().Generation()),
-				cmp.Compare(getRebuildNumber(first.Status.Durable.StoreID), getRebuildNumber(second.Status.Durable.StoreID)))
-		})
-		shardCounts[shard.GetControllerGroup(view.Health[latest.ID].Status.Durable.StoreID)]++
 	}
 	if len(shardCounts) == 0 {
 		return "", false
 	}
 	return slices.MaxFunc(slices.Sorted(maps.Keys(shardCounts)), func(a, b string) int { return cmp.Compare(shardCounts[a], shardCounts[b]) }), true
+}
+
+// findLatestStoreID returns the store of the working primary, or else the one that a node has adopted last, or "".
+func (s Shard) findLatestStoreID() string {
+	if primary, isElected := s.FindElectedPrimary(); isElected {
+		return s.Health[primary].Status.Durable.StoreID
+	}
+	var states []shard.DurableState
+	for _, node := range s.Layout.ListNodes() {
+		// A node that has fenced itself knows of a later recovery, but not of its store.
+		state := s.Health[node.ID].Status.Durable
+		if s.Health[node.ID].Reachable && state.HasStore() && !state.IsSuperseded() {
+			states = append(states, state)
+		}
+	}
+	if len(states) == 0 {
+		return ""
+	}
+	return slices.MaxFunc(states, func(a, b shard.DurableState) int {
+		return cmp.Or(cmp.Compare(a.PromisedEpoch.Generation(), b.PromisedEpoch.Generation()), cmp.Compare(getRebuildNumber(a.StoreID), getRebuildNumber(b.StoreID)))
+	}).StoreID
 }

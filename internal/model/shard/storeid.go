@@ -14,7 +14,7 @@ func AddControllerGroup(nonce, group string) string {
 }
 
 // GetControllerGroup returns the controller group whose store has storeID.
-// So a node that adopts a store, or is fenced with its identity, also learns where that store is.
+// So a node that adopts a store also learns where that store is.
 func GetControllerGroup(storeID string) string {
 	_, rest, _ := strings.Cut(storeID, groupSeparator)
 	group, _, _ := strings.Cut(rest, groupSeparator)

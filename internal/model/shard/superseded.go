@@ -65,3 +65,8 @@ func (s DurableState) GetConflictingOrigin() *Origin {
 	}
 	return &origin
 }
+
+// HasStore is false if StoreID is empty, or only records that the node has fenced itself.
+func (s DurableState) HasStore() bool {
+	return s.StoreID != "" && !strings.HasPrefix(s.StoreID, supersededPrefix) && s.GetConflictingOrigin() == nil
+}
