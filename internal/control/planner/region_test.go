@@ -141,3 +141,16 @@ func TestAssessRegionLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveAddsMissingVoters(t *testing.T) {
+	reduced := mustExecute(t, newShard(0), adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{"v2", "v4", "v5"}, Role: shard.RoleReader})
+	recovered := reduced
+	recovered.Record.Epoch = recovered.Record.Epoch.NextGeneration()
+	for expected, before := range map[int]Shard{3: reduced, 5: settle(recovered)} {
+		for _, region := range []string{"home", "east"} {
+			if voters := listIDs(mustExecute(t, before, newMove(region)).selectNodes(isVoter)); len(voters) != expected {
+				t.Errorf("region=%s gets voters=%v, expected %d", region, voters, expected)
+			}
+		}
+	}
+}

@@ -51,6 +51,10 @@ func prepareRegionMove(request adminapi.Request, s Shard, step *adminapi.Step) e
 	if targetCount < outsideCount {
 		targetCount = min(len(voters)+outsideCount, max(outsideCount, recoveredVoterCount))
 	}
+	minCount := min(targetCount, minMovedVoterCount)
+	if targetCount = max(targetCount, minMovedVoterCount); s.Record.Epoch.Generation() > 0 {
+		targetCount = max(targetCount, recoveredVoterCount) // A forced failover promotes only the nodes that it reaches.
+	}
 	candidates := slices.DeleteFunc(nodes, func(node topology.NodeSpec) bool { return isVoter(node) || node.Drained || !s.isUsable(node.ID) })
 	for len(voters) < targetCount && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b topology.NodeSpec) int {
@@ -66,7 +70,7 @@ func prepareRegionMove(request adminapi.Request, s Shard, step *adminapi.Step) e
 			voters[index] = moved.Layout.Nodes[voter.ID]
 		}
 	}
-	if minCount := min(targetCount, minMovedVoterCount); len(voters) < minCount || !moved.canMeetRule(voters) {
+	if len(voters) < minCount || !moved.canMeetRule(voters) {
 		return fmt.Errorf("region=%s has the working nodes=%v, and rule=%s needs at least %d in two zones, one of which may be the primary; add some with `cascade add-host`",
 			request.Region, listIDs(voters), s.Layout.Rule, max(minCount, s.MinAckSetSize))
 	}
