@@ -83,6 +83,9 @@ func (e *Elector) AdvanceCampaign(v *View, isCopying bool) (actions Actions) {
 	if c.MeasureStall(v.Now, copiedCount) >= timeout || v.NeedsSnapshot {
 		return e.AbandonCampaign(v, fmt.Sprintf("no primary established with votes from %v", durability.ListIDs(c.Votes.ListMembers())))
 	}
+	if !isCopying && e.needsLaterEpoch(v) {
+		return Actions{Promise: e.proposeCampaign(v, 1, nil)}
+	}
 	if c.resend.TryAcquire(v.Now, e.getVoteRequestInterval()) {
 		// It asks the voters of its own log, and those that the logs of others name.
 		for _, id := range c.ListVoters(append(v.ListVoters(), c.preVoters...)) {
@@ -93,6 +96,22 @@ func (e *Elector) AdvanceCampaign(v *View, isCopying bool) (actions Actions) {
 		c.Comparison.Retry()
 	}
 	return actions
+}
+
+// needsLaterEpoch reports whether the campaign would win with voters that have promised a later epoch, and have lost
+// that epoch's candidate (F7). A switchover's target keeps its epoch, which the primary must be able to exceed (F10).
+func (e *Elector) needsLaterEpoch(v *View) bool {
+	later := e.preVotes.ListBallots().Filter(func(ballot Ballot) bool { return ballot.Epoch > v.PromisedEpoch && ballot.Epoch <= e.highestEpoch })
+	if len(later) == 0 || e.campaign.TimeoutNow != nil || v.IsFailoverPaused() {
+		return false
+	}
+	ballots := slices.Clone(e.campaign.Votes)
+	_, isWon := ballots.FindWinningLog()
+	for _, ballot := range later {
+		ballots.Add(ballot)
+	}
+	_, isWinnable := ballots.FindWinningLog()
+	return !isWon && isWinnable
 }
 
 // getVoteRequestInterval spaces the requests, which are the candidate's heartbeat. A voter may

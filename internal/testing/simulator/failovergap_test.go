@@ -65,3 +65,22 @@ func TestStalledVoterRunsOnNoOldPreVotes(t *testing.T) {
 		s.expect(s.countElections() == electionCount+1 && s.getPrimary() != stalled, "one other voter is elected")
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+// The winner stops after its first request. Another voter then runs in a lower epoch, and needs the one that has promised.
+func TestCandidateBelowPromisesOfStoppedWinnerRunsAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.runFor(time.Second)
+		var winner *node
+		s.network.interceptMessage = func(from, to *node, message protocol.Message) (isDropped bool) {
+			if winner != nil || message.VoteRequest == nil || to == s.primary {
+				return from == winner
+			}
+			winner = from
+			s.schedule(0, winner.powerOffIndefinitely)
+			return false
+		}
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(70 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
