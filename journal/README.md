@@ -77,6 +77,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Copies that survive their donor, and flow down a chain](copies.md)
 - [Backups that cost what changed, and notice damage](backup-audits.md)
 - [The commit and the end of the log in `log/synced`](sealed-commit.md)
+- [One fsync for a commit, and why it is off by default](single-fsync.md)
 - [The epoch table](epoch-table.md)
 - [Finding a donor among silent nodes](donor-search.md)
 - [Every limit on space](space-limits.md)
