@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
@@ -73,7 +72,7 @@ func readJournalBatch(reader Reader, kind byte, id channel.ID, last uint64, time
 }
 
 // ReadJournal returns one end's decided entries from number after+1 on, up to the batch that reaches
-// maxSize bytes. reader must show one state throughout. The source's plain credits have no memos.
+// maxSize bytes. reader must show one state throughout.
 func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, maxSize int) ([]channel.Batch, error) {
 	if isInbound {
 		head, err := readInbound(reader, id)
@@ -87,11 +86,31 @@ func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, max
 		return nil, err
 	}
 	batches, err := walkJournal(reader, reservedOutbound, id, head.Sent.Number, head.Journal, after, head.Settled.Number, maxSize)
-	for index := 0; index < len(batches) && err == nil && head.LastRefund > after; index++ {
-		_, end := batches[index].CutAfter(math.MaxUint64)
-		batches[index].Rejected, err = readRejections(reader, id, batches[index].Previous.Number, end.Number)
+	count := 0
+	for ; count < len(batches) && err == nil && (count == 0 || maxSize > 0); count++ {
+		if batches[count], err = completeBatch(reader, id, batches[count], maxSize); err == nil {
+			maxSize -= len(batches[count].Entries)
+		}
 	}
-	return batches, err
+	return batches[:count], err
+}
+
+// completeBatch adds memos and rejections to the source's batch, which it ends once it has maxSize bytes.
+func completeBatch(reader Reader, id channel.ID, batch channel.Batch, maxSize int) (complete channel.Batch, err error) {
+	complete.Previous = batch.Previous
+	last := batch.Previous.Number
+	for entry := range batch.Entries.List() {
+		if entry.Kind == channel.KindCredit {
+			if entry.Memo, err = readMemo(reader, entry.Key); err != nil {
+				return complete, err
+			}
+		}
+		if complete.Entries, last = entry.Append(complete.Entries), last+1; len(complete.Entries) >= maxSize {
+			break
+		}
+	}
+	complete.Rejected, err = readRejections(reader, id, batch.Previous.Number, last)
+	return complete, err
 }
 
 // walkJournal returns the first entries in (after, decided] of the journal whose newest batch ends with the entry last.

@@ -290,3 +290,32 @@ func TestGroupWithALostReleaseIsNotRefunded(t *testing.T) {
 		c.expect("GET {2}opened", "2")
 	}
 }
+
+func TestMemoSurvivesARepairOfEachEndInTurn(t *testing.T) {
+	const request = "TRANSFER {0}p {0}a {1}a 10 MEMO rent"
+	c := newCluster(t)
+	loseDebit, loseCredit := c.saveShard(0), c.saveShard(1)
+	c.expect(request, "*3 ok @0 @1")
+	for _, forceFailover := range []func(){loseCredit, loseDebit} {
+		c.run(time.Second)
+		forceFailover()
+		c.run(11 * time.Second)
+		c.repair(1)
+	}
+	c.run(time.Second)
+	c.expect(request, "*3 duplicate @0 @1")
+	c.expectBalances(90, 100, 110, 100)
+}
+
+func TestDestinationDecidesOnlyWhatContinuesItsEntries(t *testing.T) {
+	c := newCluster(t)
+	entry := channel.Entry{Kind: channel.KindCredit, Amount: 1, Key: []byte("p"), From: []byte("a"), To: []byte(tags.Replace("{1}a"))}
+	delivery := channel.Delivery{Previous: channel.Position{Hash: 1}, Entries: entry.Append(nil), DestinationEpoch: c.shards[1].store.Next.Epoch}
+	delivery.Header = channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: c.shards[0].store.Next.Epoch}
+	c.deliver(delivery)
+	c.expect("GET {1}a", "100")
+	delivery.Previous.Hash = 0
+	c.deliver(delivery)
+	c.deliver(delivery)
+	c.expect("GET {1}a", "101")
+}
