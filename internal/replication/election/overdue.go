@@ -8,6 +8,9 @@ import (
 
 // This file replaces a primary whose links pass heartbeats, but too few frames (F7, F8).
 
+// handoverRoundTripCount is about how many commits of the successor a handover lasts.
+const handoverRoundTripCount = 4
+
 // overdueFrame is the leader's claim that this voter should have received sequence, which counts until expiresAt.
 type overdueFrame struct {
 	sequence  gtid.Sequence
@@ -42,8 +45,10 @@ func (e *Elector) lacksOverdueFrame(v *View) bool {
 
 // chooseVoterForOverdueCommit is chooseFasterVoter for one wait, which the voters' own disks or stalls may
 // have caused. A voter's report therefore counts against the part of that wait which had passed when it was made.
+// The wait may also end by itself, so the handover must be brief.
 func (e *Elector) chooseVoterForOverdueCommit(v *View, leadership Leadership, wait time.Duration) string {
 	return e.chooseFasterVoter(v, leadership, wait, func(f Follower) bool {
-		return e.roundTrips.GetReportedLatency(f.Member.ID) < (wait-e.roundTrips.GetReportAge(f.Member.ID, v.Now))/2
+		latency := e.roundTrips.GetReportedLatency(f.Member.ID)
+		return latency < (wait-e.roundTrips.GetReportAge(f.Member.ID, v.Now))/2 && handoverRoundTripCount*latency < e.timeouts.ElectionTimeout
 	})
 }
