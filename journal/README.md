@@ -21,12 +21,14 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [One process for each member](one-process-per-member.md)
 - [Timeouts that a slow quorum can meet](slow-quorum.md)
 - [Failover timeouts that follow the successors' health](failover-timeouts.md)
+- [Capped links, lossy links and a starved primary](gray-failures.md)
 
 ## Speed of a commit
 
 - [When to cut a frame](batch-pacing.md)
 - [The processor time of replication](replication-io.md)
 - [An event loop for client connections](event-loop.md)
+- [Go's monitor thread, and the gateway's processor time](monitor-thread.md)
 - [The primary's serving pipeline](serving-pipeline.md)
 - [Thousands of connections with one payment each](unpipelined-requests.md)
 - [Large requests beside payments](large-requests.md)
