@@ -17,3 +17,13 @@ Five voters and five distant nodes, 70 ms apart, at 2,000 payments/s through a g
 In the second order a failover in the middle also goes to the new region. [Performance](../docs/performance.md#regions) has the figures from an idle machine.
 
 In the first order the demoted voters received nothing for 1.2 s: they took themselves for voters for a second after the new primary's announcement, and were refused as such. The second order demotes them before it, and their lag stayed under 300 ms.
+
+## Promoting in two stages
+
+A node receives nothing for some round trips while it becomes a voter. With `max_region_lag: 250ms` and all five promoted at once, replies stopped for 305 to 363 ms, and often again for about 200.
+One relay is now promoted after the others. The longest gap before the switchover was then 76 to 115 ms, on a busier machine.
+
+## What remains
+
+A client that stays in the old region waits 372 to 395 ms, which is about five and a half round trips. Towards the client the same switchover takes 19 to 89 ms, so the election is not the cause.
+The likely one is that the client has no connection yet to a node that became a voter a second earlier. That was not traced, and no fix was tried.
