@@ -78,6 +78,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Snapshots and backups](snapshots-and-backups.md)
 - [Copies that survive their donor, and flow down a chain](copies.md)
 - [Backups that cost what changed, and notice damage](backup-audits.md)
+- [A restore of all shards to one time](restore-cut.md)
 - [The commit and the end of the log in `log/synced`](sealed-commit.md)
 - [One fsync for a commit, and why it is off by default](single-fsync.md)
 - [The epoch table](epoch-table.md)
@@ -103,6 +104,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 - [The simulator's design, and what it found](simulator.md)
 - [Simulating changes of members and forced failovers](simulated-operations.md)
+- [Simulating several shards](cluster-simulator.md)
 - [An oracle that does not trust the product](independent-oracle.md)
 - [Links and power loss in the dev cluster](link-emulation.md)
 - [Fault tests with a 20 ms election timeout](fault-tests.md)
