@@ -79,7 +79,11 @@ func (t UpstreamView) rankDonors(random *rand.Rand) []string {
 		}
 		return 0
 	}
-	return t.rankPeers(random, func(a, b shard.Peer) int { return cmp.Compare(getRank(a), getRank(b)) })
+	// The plan gives relays different parents. Two that drew the same donor would each get half of its bandwidth.
+	isOwnFeed := func(peer shard.Peer) bool { return t.Self.Role == shard.RoleRelay && peer.ID == t.Self.Parent }
+	return t.rankPeers(random, func(a, b shard.Peer) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareBools(isOwnFeed(b), isOwnFeed(a)))
+	})
 }
 
 // rankPeers sorts the other nodes, undrained ones first. Ties are broken at
