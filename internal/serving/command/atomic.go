@@ -76,12 +76,16 @@ func runAtomic(e *execution, call *Call) error {
 	if err != nil {
 		return err
 	}
-	if stored.reply != nil {
+	if stored.reply != nil && (!stored.isError() || !call.hasCrossSlotLegs) {
 		return e.writeAtomicReply(call, stored, false)
 	}
+	stored.reply = slices.Clone(stored.reply)
 	payments, err := e.checkPayments(call.queued[call.conditionCount:])
 	if err != nil {
 		return err
+	}
+	if stored.reply != nil && (!payments.isDuplicate || !payments.isRestored) {
+		return e.writeAtomicReply(call, stored, false)
 	}
 	if call.hasCrossSlotLegs && !payments.isDuplicate && payments.refusal == nil {
 		if payments.refusal = e.findDeclinedLeg(call.queued[call.conditionCount:]); payments.refusal != nil && !errors.As(payments.refusal, new(replyError)) {
@@ -133,8 +137,8 @@ type paymentCheck struct {
 	// isDuplicate says that the request has payments, and that all were paid by paidAt.
 	isDuplicate bool
 	paidAt      gtid.GTID
-	// isPending says that some may still be refunded.
-	isPending bool
+	// isPending says that some may still be refunded, and isRestored that a repair has overridden the decline of one.
+	isPending, isRestored bool
 	// refusal is set if some payments are paid or may have been, so that the request can never run.
 	refusal error
 }
@@ -146,7 +150,7 @@ func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err err
 			continue
 		}
 		state, err := e.findPayment(command)
-		check.isPending = check.isPending || state.isPending
+		check.isPending, check.isRestored = check.isPending || state.isPending, check.isRestored || state.isRestored
 		switch refusal, isRefusal := errors.AsType[replyError](err); {
 		case err != nil && !isRefusal:
 			return check, err

@@ -171,3 +171,31 @@ func (e *execution) retryDisplaced(result *ChannelResult) error {
 	}
 	return err
 }
+
+// checkDeclineIsFinal returns a *ChannelError while a channel of call is stopped. A forced failover may have kept
+// a deposed primary's decline, which no client saw, of a payment that its successor made. A restore overrides that.
+func (e *execution) checkDeclineIsFinal(call *Call) (err error) {
+	call.VisitPayeeSlots(func(slot int) {
+		if destination := e.primary.GetSlotOwner(slot); destination != e.primary.Shard && err == nil {
+			var end *outboundEnd
+			if end, err = e.getOutbound(destination); err == nil && end.Stop != "" {
+				err = &ChannelError{ID: end.ID, Stop: end.Stop}
+			}
+		}
+	})
+	return err
+}
+
+// overrideDecline gives route to the payment of entry, if its key holds a decline of the same terms.
+func (e *execution) overrideDecline(route paymentRoute, entry *channel.Entry, stored storedValue) (isOverridden bool) {
+	if stored.kind != kindPayment {
+		return false
+	}
+	record, err := decodePaymentRecord(stored)
+	terms := paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}
+	if err != nil || record.status == paymentOK || record.status == paymentSent || !bytes.Equal(record.terms, terms.append(nil, entry.Key)) {
+		return false
+	}
+	e.putMovedRoute(entry.Key, route)
+	return true
+}

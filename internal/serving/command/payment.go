@@ -89,7 +89,7 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 // readPaymentFields is decodePaymentFields with the present status of a payment that has left the shard.
 func (e *execution) readPaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
 	fields, err := decodePaymentFields(paymentKey, value)
-	if record, _ := decodePaymentRecord(value); err == nil && record.status == paymentSent {
+	if record, _ := decodePaymentRecord(value); err == nil && record.status != paymentOK {
 		err = e.updateRecord(paymentKey, &record)
 		fields[slices.IndexFunc(fields, func(field Field) bool { return field.Name == "status" })].Value = []byte(record.status.String())
 	}

@@ -132,6 +132,9 @@ func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRej
 		return err
 	}
 	existing, err := e.readValue(entry.Key)
+	if err == nil && e.overrideDecline(route, entry, existing) {
+		return nil
+	}
 	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
 	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
 		result.Unrecorded = append(result.Unrecorded, string(entry.Key))

@@ -57,7 +57,7 @@ func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry,
 	return nil
 }
 
-// updateRecord gives the record of the payment at key, whose status is paymentSent, its present route and status.
+// updateRecord gives the record of the payment at key, which is not paymentOK, its present route and status.
 func (e *execution) updateRecord(key []byte, record *paymentRecord) (err error) {
 	if record.route, err = e.findRoute(key, record.route); err == nil && record.route.number != 0 {
 		record.status, err = e.findOutcome(key, record.route)

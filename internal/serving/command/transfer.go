@@ -172,6 +172,8 @@ type paymentKeyState struct {
 	// isPaid says that the amount was debited at paidAt, and has not been refunded. It may still be if isPending.
 	isPaid, isPending bool
 	paidAt            gtid.GTID
+	// isRestored says that a repair has paid a payment whose record is a decline.
+	isRestored bool
 	// route is zero unless the payment has left the shard, or is in a group.
 	route paymentRoute
 	// obstacle is paymentWrongType or paymentFutureID if the key itself causes a decline.
@@ -196,15 +198,20 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 		return state, err
 	case !bytes.Equal(record.terms, call.transfer.terms):
 		return state, errPaymentConflict
-	case record.status == paymentSent:
+	case record.status != paymentOK:
+		wasDeclined := record.status != paymentSent
 		if err := e.updateRecord(call.operands[paymentKeyIndex], &record); err != nil {
 			return state, err
 		}
+		if wasDeclined && record.route.number == 0 {
+			return state, cmp.Or(e.checkDeclineIsFinal(call), error(record.status.getReply()))
+		}
+		state.isRestored = wasDeclined
 	}
 	if record.status != paymentOK && record.status != paymentSent {
 		return state, record.status.getReply()
 	}
-	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, paidAt: record.gtid, route: record.route}, nil
+	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, isRestored: state.isRestored, paidAt: record.gtid, route: record.route}, nil
 }
 
 func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64, paymentStatus, error) {

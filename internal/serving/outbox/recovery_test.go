@@ -319,3 +319,28 @@ func TestDestinationDecidesOnlyWhatContinuesItsEntries(t *testing.T) {
 	c.deliver(delivery)
 	c.expect("GET {1}a", "101")
 }
+
+func TestRestoreOverridesTheDeclineOfADeposedPrimary(t *testing.T) {
+	lone, group := "TRANSFER {0}p {0}a {1}a 150", formatAtomic("legs", "TRANSFER {0}l1 {0}a {1}a 1", "TRANSFER {0}l2 {0}a {2}a 200")
+	c := newCluster(t)
+	electSuccessor := c.saveShard(0)
+	c.expect(lone, "-INSUFFICIENT ...")
+	c.expect(group, "-EXECABORT index=1 code=INSUFFICIENT ...")
+	forceFailover := c.saveShard(0)
+	electSuccessor()
+	c.run(time.Second)
+	c.expect("SET {0}a 1000", "+OK")
+	c.expect(lone, "*3 ok @0 @1")
+	c.expect(group, "*3 ok ...")
+	forceFailover()
+	c.run(time.Second)
+	c.expect(lone, "-CHANNEL lost_debits")
+	c.expect(group, "-CHANNEL lost_debits")
+	c.repair(1)
+	c.repair(2)
+	c.run(5 * time.Second)
+	c.expect(lone, "*3 duplicate @0 @1")
+	c.expect(group, "*3 duplicate @0 *0")
+	c.expect("HGET {0}p status", "ok")
+	c.expectBalances(-251, 100, 251, 300)
+}
