@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/replication/snapshot"
@@ -38,9 +39,11 @@ func newRecordDonors(t *testing.T, count int) (donors []*snapshottest.Replica) {
 		var builder writeset.Builder
 		last := donors[0].Log.Last()
 		for index := range uint64(500) {
-			sequence, memo := uint64(last.Sequence)+index+1, make([]byte, 180)
-			rand.Read(memo)
-			builder.PutRecord(fmt.Appendf(nil, "payment-%d", sequence), append(binary.AppendUvarint([]byte{1, 0, 0}, sequence), memo...))
+			// All records have one size, so that one in place of another changes no file's size.
+			sequence, value := uint64(last.Sequence)+index+1, make([]byte, 184)
+			rand.Read(value)
+			copy(value, binary.AppendUvarint([]byte{1, 0, 0}, sequence))
+			builder.PutRecord(fmt.Appendf(nil, "payment-%05d", sequence), value)
 			builder.EndTransaction()
 		}
 		committed := frame.Build(last, frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 500, Time: time.Now()}, builder.Bytes())
@@ -155,7 +158,11 @@ func TestFetchSurvivesDeathOfSeveralDonors(t *testing.T) {
 func TestAssembledFileMustHaveDigestOfDonor(t *testing.T) {
 	donors := newRecordDonors(t, 2)
 	disk := stageRecords(t, donors[0])
+	var isCopiedInFull atomic.Bool
 	donors[1].Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if name := request.URL.Query().Get("name"); isFileRequest(request) && strings.HasSuffix(name, ".records") {
+			isCopiedInFull.Store(true)
+		}
 		if !strings.HasSuffix(request.URL.Path, "/record-hashes") {
 			handler.ServeHTTP(writer, request)
 			return
@@ -165,7 +172,9 @@ func TestAssembledFileMustHaveDigestOfDonor(t *testing.T) {
 		binary.LittleEndian.PutUint64(chunk[4:], xxh3.HashSeed(chunk[12:], 0))
 		_, _ = writer.Write(chunk)
 	})
-	require(t, fetch(t.Context(), disk, donors[1].URL))
+	if require(t, fetch(t.Context(), disk, donors[1].URL)); !isCopiedInFull.Load() {
+		t.Fatal("the receiver accepted files with a wrong record")
+	}
 	requireCopy(t, disk, donors[1])
 }
 
@@ -177,6 +186,8 @@ func TestFetchRefusesDamagedRecordFile(t *testing.T) {
 		}
 		donors[0].DamageStorage()
 		require(t, fetch(t.Context(), disk, donors[0].URL, donors[1].URL))
+		_, err := storage.VerifyExport(t.Context(), disk, "/staging/storage", nil)
+		require(t, err)
 		requireCopy(t, disk, donors[1])
 	}
 }
