@@ -54,7 +54,6 @@ func (e *execution) sendPayment(call *Call, key paymentKeyState, destination int
 	}
 	e.putInteger(call.operands[fromKeyIndex], balance-call.transfer.amount)
 	entry := call.newEntry(channel.KindCredit)
-	e.advanceSlotPair(prefixMoved+1, &entry)
 	key.route = e.appendEntry(head, &entry)
 	e.putPayment(call, key, paymentSent)
 	e.writeTicket(e.newTicket(key.route, e.gtid))

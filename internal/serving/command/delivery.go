@@ -73,7 +73,6 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 		if e.primary.GetKeyOwner(entry.To) != e.primary.Shard {
 			break // Its absence here would say nothing about the account.
 		}
-		e.advanceSlotPair(prefixMoved+2, entry)
 		head.Applied = head.Applied.Advance(entry, encoded)
 		rejection := channel.Rejection{Number: head.Applied.Number, Reason: batch.Rejected.FindReason(head.Applied.Number)}
 		switch {
