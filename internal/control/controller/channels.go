@@ -53,6 +53,8 @@ type channelAudit struct {
 	loss     *reconcile.Loss
 	outbound channel.Outbound
 	held     channel.Held
+	// awaitsReceipt is reconcile.Cut.AwaitsReceipt.
+	awaitsReceipt bool
 }
 
 // auditChannel reads a reconcile.Cut, and the journal that its audit needs.
@@ -64,7 +66,9 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 		}
 	}
 	result.outbound, result.held = states[2].FindOutbound(id), states[2].Held
-	audit := reconcile.NewAudit(id, reconcile.Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: result.outbound})
+	cut := reconcile.Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: result.outbound}
+	audit := reconcile.NewAudit(id, cut)
+	result.awaitsReceipt = cut.AwaitsReceipt()
 	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
 		batches, err := c.readJournal(ctx, unread)
 		if err == nil {

@@ -99,12 +99,13 @@ func (a *channelAudit) checkHealth() error {
 
 // repairChannel returns once audit shows no loss, and the source has reopened the channel and settled the entries of report.
 func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelAudit, report *adminapi.ChannelLoss) (err error) {
-	for audit.loss != nil || audit.outbound.Stop != "" || audit.outbound.Settled.Number < report.Last {
+	for audit.loss != nil || audit.outbound.Stop != "" || audit.awaitsReceipt || audit.outbound.Settled.Number < report.Last {
 		switch t.setDetail(fmt.Sprintf("waiting for channel %s to reopen", id)); {
 		case audit.loss != nil:
 			err = t.applyRepairs(ctx, *audit.loss, report)
 		case audit.outbound.Stop == channel.StopFenced:
 			_, err = t.sendRepair(ctx, nodeapi.RepairRequest{ID: id, Half: reconcile.HalfCredit})
+		case audit.outbound.Stop == channel.StopDiverged && audit.awaitsReceipt: // The source has not seen the repair yet.
 		default:
 			err = audit.checkHealth()
 		}

@@ -20,6 +20,9 @@ type Cut struct {
 	Later   channel.Outbound
 }
 
+// AwaitsReceipt reports whether the source has had no receipt since a replay, so that its credit tokens may be of the lost history.
+func (c *Cut) AwaitsReceipt() bool { return c.Later.CreditedAt.Epoch < c.Inbound.ReplayEpoch }
+
 // Totals accounts for the money that has entered channels: Debited + LostDebits = Credited + Refunded + InTransit + LostCredits.
 // Each amount wraps at 2^64.
 type Totals struct {
@@ -122,6 +125,11 @@ func (a *Audit) Finish() (Totals, *Loss, error) {
 		return Totals{}, nil, fmt.Errorf("%w: they hold different entries up to number=%d", ErrDiverged, target.position.Number)
 	}
 	if current.rejectedTotal != target.rejectedTotal || current.rejectionHash != target.rejectionHash {
+		// A forced failover may have kept a deposed primary's decisions. A replay overrules them.
+		confirmed, settled := a.cut.Inbound.Confirmed, a.cut.Later.Settled.Number
+		if confirmed < min(settled, a.cut.Inbound.Applied.Number) {
+			return Totals{}, &Loss{Half: HalfCredit, Range: Range{a.journal.ID, false, confirmed, settled}, Count: settled - confirmed}, nil
+		}
 		return Totals{}, nil, fmt.Errorf("%w: they have rejected different entries up to number=%d", ErrDiverged, target.position.Number)
 	}
 	totals := Totals{Debited: a.cut.Later.Sent.Total, Credited: a.cut.Inbound.CreditedTotal, Refunded: a.cut.Later.RefundedTotal}

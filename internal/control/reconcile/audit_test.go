@@ -119,7 +119,11 @@ func TestAuditFindsEachDivergenceInSettledEntries(t *testing.T) {
 		for _, n := range listNumbers() {
 			isShared := min(n.applied, n.settled) >= number
 			_, loss, _, err := runAudit(history{}, destination, n)
-			if errors.Is(err, ErrDiverged) != isShared {
+			if isShared && destination.rejected != nil {
+				if err != nil || loss == nil || loss.Half != HalfCredit || loss.After != 0 || loss.Last != n.settled {
+					t.Fatalf("%+v with destination=%+v: loss=%+v error=%v, expected a replay of all settled entries", n, destination, loss, err)
+				}
+			} else if errors.Is(err, ErrDiverged) != isShared {
 				t.Fatalf("%+v with destination=%+v: error=%v, expected a divergence: %t", n, destination, err, isShared)
 			}
 			if !isShared && destination.renamed != nil && n.applied >= n.sent && n.sent >= number && (loss == nil || loss.After != n.settled || loss.Last != n.applied) {

@@ -92,6 +92,10 @@ type Inbound struct {
 	// Rejections summarizes those up to Applied, and LastRejection is the number of the last one.
 	Rejections    uint64 `json:"rejection_hash,string"`
 	LastRejection uint64 `json:"last_rejection"`
+	// Confirmed is a number up to which the source has settled these very outcomes.
+	Confirmed uint64 `json:"confirmed"`
+	// ReplayEpoch is the destination's epoch at the last repair of this end.
+	ReplayEpoch gtid.Epoch `json:"replay_epoch,omitempty"`
 	// SourceEpoch is the highest that has delivered. Earlier ones no longer can.
 	SourceEpoch gtid.Epoch `json:"source_epoch"`
 	// Journal is the time in the key of the newest journal batch.

@@ -142,14 +142,17 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			}
 		}
 		return err
-	case reservedRefund, reservedCredit:
+	case reservedRefund, reservedCredit, reservedReversal:
 		value, err := decodeValue(encoded)
 		if err := cmp.Or(err, c.addPayment(key[reservedKeySize:], value)); err != nil {
 			return err
 		}
-		if step := &c.Payments[len(c.Payments)-1]; kind == reservedRefund {
+		switch step := &c.Payments[len(c.Payments)-1]; kind {
+		case reservedRefund:
 			step.Status, step.Reason = "refunded", step.Status
-		} else {
+		case reservedReversal:
+			step.Status, step.Reason = "reversed", step.Status
+		default:
 			step.Status = "credited"
 		}
 	}

@@ -17,7 +17,7 @@ import (
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
 //	               last refund, credit GTID, agreed epoch, journal time, displacement count, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
-//	               last rejection, source epoch, journal time
+//	               last rejection, source epoch, journal time, confirmed, replay epoch
 
 const channelIDSize = 4
 
@@ -92,7 +92,7 @@ func readSentPosition(reader Reader, head *channel.Outbound) error {
 
 func (e *execution) putInbound(head *channel.Inbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Applied),
-		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal))
+		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch))
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixInbound, head.ID), value)
 }
 
@@ -100,7 +100,7 @@ func decodeInbound(id channel.ID, encoded []byte) (channel.Inbound, error) {
 	input := decoder{remaining: encoded}
 	head := channel.Inbound{
 		ID: id, Applied: input.readPosition(), CreditedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRejection: input.readUvarint(),
-		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()),
+		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), Confirmed: input.readUvarint(), ReplayEpoch: gtid.Epoch(input.readUvarint()),
 	}
 	return head, input.err
 }

@@ -35,6 +35,9 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 				return err
 			}
 		}
+		if head.Applied != stored.Applied {
+			head.Confirmed = max(head.Confirmed, delivery.Settled)
+		}
 		if head != stored {
 			e.putInbound(&head)
 		}

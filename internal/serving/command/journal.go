@@ -79,7 +79,12 @@ func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, max
 		if err != nil {
 			return nil, err
 		}
-		return walkJournal(reader, reservedInbound, id, head.Applied.Number, head.Journal, after, head.Applied.Number, maxSize)
+		batches, err := walkJournal(reader, reservedInbound, id, head.Applied.Number, head.Journal, after, head.Applied.Number, maxSize)
+		for index := 0; index < len(batches) && err == nil; index++ { // A replay may have overruled the batches' own.
+			_, end := batches[index].CutAfter(head.Applied.Number)
+			batches[index].Rejected, err = readRejections(reader, id, batches[index].Previous.Number, end.Number)
+		}
+		return batches, err
 	}
 	head, err := readOutbound(reader, id)
 	if err := cmp.Or(err, readSentPosition(reader, &head)); err != nil || after >= head.Settled.Number {

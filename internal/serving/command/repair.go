@@ -29,9 +29,11 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			result.Err = fmt.Errorf("replay after number=%d of channel=%s: %w", head.Applied.Number, id, ErrBatchMismatch)
 			return nil
 		}
-		if err := e.applyEntries(&head, batch, true); err != nil {
+		if err := cmp.Or(e.overruleOutcomes(&head, batch), e.applyEntries(&head, batch, true)); err != nil {
 			return err
 		}
+		_, end := batch.CutAfter(head.Applied.Number)
+		head.Confirmed, head.ReplayEpoch = max(head.Confirmed, end.Number), e.gtid.Epoch
 		if len(batch.Entries) == 0 {
 			head.SourceEpoch = 0
 		}
@@ -41,6 +43,44 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 	})
 	call.mayWriteAnyKey = true
 	return call, batch.Entries.Check()
+}
+
+// overruleOutcomes gives the decided entries of batch the outcomes that the source has settled. A forced failover
+// may have kept a deposed primary's decisions, which never left the shard, in place of its successor's.
+func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch) error {
+	batch, end := batch.SkipTo(head.Confirmed).CutAfter(head.Applied.Number)
+	own, err := readRejections(e.reader, head.ID, batch.Previous.Number, end.Number)
+	route, hasChanged := paymentRoute{head.ID, batch.Previous.Number}, false
+	for entry := range batch.Entries.List() {
+		route.number++
+		decided, settled := own.FindReason(route.number), batch.Rejected.FindReason(route.number)
+		if err != nil || decided == settled {
+			continue
+		}
+		if hasChanged = true; settled == 0 {
+			e.transaction.DeleteElement(appendNumberedKey(nil, prefixRejection, head.ID, route.number))
+		} else {
+			e.putRejection(head.ID, channel.Rejection{Number: route.number, Reason: settled})
+		}
+		switch {
+		case entry.Kind == channel.KindPromise:
+		case settled == 0:
+			head.CreditedTotal += uint64(entry.Amount)
+			err = cmp.Or(e.forceAmount(entry.To, entry.Amount), e.putStep(reservedCredit, route, entry, paymentOK))
+		case decided == 0:
+			head.CreditedTotal -= uint64(entry.Amount)
+			err = cmp.Or(e.forceAmount(entry.To, -entry.Amount), e.putStep(reservedReversal, route, entry, paymentStatus(settled)))
+		}
+	}
+	if err != nil || !hasChanged {
+		return err
+	}
+	all, err := readRejections(e.reader, head.ID, 0, head.Applied.Number)
+	head.Rejections, head.LastRejection = 0, 0
+	for _, rejection := range all {
+		head.Rejections, head.LastRejection = rejection.ExtendHash(head.Rejections), rejection.Number
+	}
+	return err
 }
 
 // NewRestoreCall returns a call that debits, on the source, the payments of a batch of the destination's

@@ -13,7 +13,8 @@ import (
 //
 //	journal batch: reservedPrefix, 'i' or 'o', route of its last entry, a UUIDv7 if it is timed
 //	refund:        reservedPrefix, 'r', route, payment_key -> paymentRecord with the decline
-//	local credit:  reservedPrefix, 'c', route, payment_key -> paymentRecord of a leg that stayed in the shard
+//	local credit:  reservedPrefix, 'c', route, payment_key -> paymentRecord of a leg that stayed in the shard, or of an overruled rejection
+//	reversal:      reservedPrefix, 'v', route, payment_key -> paymentRecord of an overruled credit
 //	route:         channel, number (8 bytes)
 
 const (
@@ -24,6 +25,7 @@ const (
 	reservedOutbound = 'o'
 	reservedRefund   = 'r'
 	reservedCredit   = 'c'
+	reservedReversal = 'v'
 )
 
 // paymentRoute names the entry of a payment. For one of several legs, both shards are the source, and number is that of the group.
@@ -50,6 +52,9 @@ func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry,
 	payment, err := e.readValue(entry.Key)
 	if err := cmp.Or(memoErr, err); err != nil {
 		return err
+	}
+	if memo == nil {
+		memo = entry.Memo
 	}
 	terms := paymentTerms{entry.Amount, entry.From, entry.To, memo}
 	e.reservedSize += len(memo)

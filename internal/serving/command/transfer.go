@@ -206,7 +206,9 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 		if wasDeclined && record.route.number == 0 {
 			return state, cmp.Or(e.checkDeclineIsFinal(call), error(record.status.getReply()))
 		}
-		state.isRestored = wasDeclined
+		if state.isRestored = wasDeclined; wasDeclined {
+			record.gtid = e.getLatestGTID() // The debit is later than the record.
+		}
 	}
 	if record.status != paymentOK && record.status != paymentSent {
 		return state, record.status.getReply()

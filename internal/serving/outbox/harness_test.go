@@ -215,7 +215,7 @@ func (c *cluster) readEnds(destination int) (channel.Outbound, channel.Inbound) 
 func (c *cluster) repair(destination int) (overdrafts []string) {
 	outbound, inbound := c.readEnds(destination)
 	for range 2 {
-		for _, batch := range c.readJournal(0, outbound.ID, inbound.Applied.Number) {
+		for _, batch := range c.readJournal(0, outbound.ID, inbound.Confirmed) {
 			c.commitRepair(destination, command.NewReplayCall, outbound.ID, batch)
 		}
 		for _, batch := range c.readJournal(destination, outbound.ID, outbound.Settled.Number) {

@@ -344,3 +344,30 @@ func TestRestoreOverridesTheDeclineOfADeposedPrimary(t *testing.T) {
 	c.expect("HGET {0}p status", "ok")
 	c.expectBalances(-251, 100, 251, 300)
 }
+
+// A deposed primary has decided two entries, and its successor has decided each the other way.
+func TestReplayOverrulesTheDecisionsOfADeposedPrimary(t *testing.T) {
+	c := newCluster(t)
+	c.expect("TRANSFER {0}earlier {0}a {1}unknown 1", "-NOACCOUNT ...")
+	electSuccessor := c.saveShard(1)
+	c.expect("SET {1}deposed 0", "+OK")
+	c.isReceiptLost = dropTo(1)
+	c.expect("TRANSFER {0}paid {0}a {1}successor 10", "*2 pending @0")
+	c.expect("TRANSFER {0}refunded {0}a {1}deposed 20", "*2 pending @0")
+	c.run(5 * time.Second)
+	forceFailover := c.saveShard(1)
+	electSuccessor()
+	c.expect("SET {1}successor 0", "+OK")
+	c.isReceiptLost = nil
+	c.run(5 * time.Second)
+	forceFailover()
+	c.run(11 * time.Second)
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "-CHANNEL diverged")
+	c.repair(1)
+	c.run(time.Second)
+	c.expect("MGET {1}successor {1}deposed", "*2 10 0")
+	c.expect("TRANSFER {0}new {0}a {1}a 1", "*3 ok @0 @1")
+	if outbound, inbound := c.readEnds(1); outbound.Sent.Total-outbound.RefundedTotal != inbound.CreditedTotal {
+		t.Fatalf("outbound=%+v and inbound=%+v disagree about the credits", outbound, inbound)
+	}
+}

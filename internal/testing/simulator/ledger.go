@@ -125,6 +125,9 @@ func (l *ledger) readBalance(current transaction, written *account, write writes
 		case change > 0 && written == moved.to:
 			movements.credits = append(movements.credits, current)
 			return
+		case change < 0 && written == moved.to && len(movements.credits) == 1 && l.hasLostWrites[current.shardIndex]:
+			movements.credits = nil // A repair has taken it back. The leg then needs its refund.
+			return
 		case change > 0 && written == moved.from:
 			movements.refunds = append(movements.refunds, current)
 			return

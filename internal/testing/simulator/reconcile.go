@@ -54,6 +54,9 @@ func (c *cluster) reconcileChannels(shouldRepair bool) (lossCount int, err error
 					auditErr = c.repairChannel(id, loss)
 				}
 			}
+			if auditErr == nil && cut.AwaitsReceipt() {
+				auditErr = errUnanswered
+			}
 			err = errors.Join(err, auditErr)
 		}
 	}
