@@ -93,3 +93,22 @@ One machine could not answer two questions, so they went to 19 separate machines
 
 1. The timeout of 15 ms made no payment late on loopback. Does it help or harm where packets cross a tunnel and hosts withhold time? Four shards with go-redis need about 40 cores, which one machine lacks.
 2. On one machine the voters of the cold run share a disk. How many payments are late when each has its own disk and its own page cache?
+
+Three runs of 240 s with seed 14 followed each other on the same machines. Every check passed, and no payment got an error. In 0.4.0's run one starved generator left 23,419 unsent. **The target is missed, and the runs do not separate the releases.**
+
+| | 0.5.0, before its rule of 5 ms for a handover | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| Late (%); the echo's | 14.2; 1.6 | 23.4; 7.4 | 18.2; 3.9 |
+| Time withheld from the voters' machines (%) | 7 to 43 | 1 to 19 | 7 to 25 |
+| From the application machines (%) | 4 to 45 | 6 to 66 | 3 to 64 |
+| Late on the three application machines with least withheld (%) | 5.6, 5.2, 3.9 | 3.6, 0.57, 1.0 | 0.78, 1.1, 1.9 |
+| Their echoes (%) | 0.44, 0.45, 0.45 | 1.6, 0.71, 0.81 | 0.12, 0.13, 0.16 |
+| Unplanned changes of primary on each shard | 9 to 15 | 1 to 3 | 3 to 9 |
+| Write gap at a failure, median / worst (ms) | 59 / 219 | 71 / 94 | 42 / 83 |
+
+- The application machines decide the total. Where a host withheld over 40%, 28 to 91% were late, and the echo in the same process 4 to 36%.
+- On the best machines a payment's median was 11 ms, and an echo's 2.5. A payment crosses the tunnel four times where the echo does twice, and waits for a frame and for the second fastest voter's disk.
+- The timeout of 15 ms probably explains the last run's shorter gaps, and its three times as many unplanned elections. On two shards those took 16 to 108 ms. Relative to its echo, 0.4.0 did better, but one voter's machine caused most of that echo's late answers, and a shard can hide one voter.
+- In the first run most late payments of a well-served generator came while one machine was down. Each commit then needs a starved voter, which no choice of primary avoids.
+- The longest waits of such a generator in the last run, 405 ms, were under a primary whose host withheld 25% of the time. It stayed for 14 s. In the first run, slow primaries reported almost no short stalls, probably because a host withholds
+  single processors, and a timer runs on any of eight. A measure of the clients' wait in the primary's sockets would see that, but cannot tell it from a burst. Not built.
