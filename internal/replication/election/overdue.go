@@ -45,8 +45,11 @@ func (e *Elector) lacksOverdueFrame(v *View) bool {
 
 // chooseVoterForOverdueCommit is chooseFasterVoter for one wait, which the voters' own disks or stalls may
 // have caused. A voter's report therefore counts against the part of that wait which had passed when it was made.
-// The wait may also end by itself, so the handover must be brief.
+// The wait may also end by itself, so the handover comes as late as the payments allow, and must be brief.
 func (e *Elector) chooseVoterForOverdueCommit(v *View, leadership Leadership, wait time.Duration) string {
+	if wait < e.getLatencyLimit(v)*3/2 {
+		return ""
+	}
 	return e.chooseFasterVoter(v, leadership, wait, func(f Follower) bool {
 		latency := e.roundTrips.GetReportedLatency(f.Member.ID)
 		return latency < (wait-e.roundTrips.GetReportAge(f.Member.ID, v.Now))/2 && handoverRoundTripCount*latency < e.timeouts.ElectionTimeout
