@@ -99,3 +99,21 @@ The age of one read in progress is below the limit for most of that read, so eve
 | Refuse a group whose own reads take 1 s | Built by accident; a test caught it. The retry would repeat the reads. |
 
 An overload of 150,000/s for 45 s, on 12 million accounts with 700 MiB of memory, was 58% late, and had no change of primary and no failed payment.
+
+## Release 0.5.0 at 100,000/s
+
+Both runs are shorter than the hour, with the memory scaled down so that the data is nine or ten times as large. Each ran once, and passed its checks. **Both miss the target of 0.05%.**
+
+| | One machine | Separate machines |
+|---|---|---|
+| Voters; accounts; duration | 3 on one disk; 3 million; 260 s | 5 with a disk each; 6 million; 540 s |
+| Memory of a voter (MiB) | `memory_budget` 448, resident 517; its files left the page cache every second | 1,000 with the page cache; `memory_budget` 768 |
+| Storage of a voter at the end (MiB) | 4,473 | 9,150 |
+| Time withheld (%) | about 20 | 5 to 18 from the voters, 20 from the generator |
+| Late (%); longest wait (ms) | 0.69; 135 | 1.03; 266 |
+| Late while the data was small (%) | 2.7 in the first minute | 2.1 in the first three minutes |
+| Late near the end (%) | 0 in the last 110 s | 0.44 in minutes 7 and 8 |
+
+Lateness fell as the data grew, so cold reads are not its main cause. The primaries that handed over reported reads of at most 7 ms, except once 56 ms together with an fsync as long.
+The rest follows the hosts: when sampled in a bad minute, the generator's withheld 53%. Unplanned elections coincided with 29% of the late payments on separate machines. Six of those 11 were
+[handovers for one overdue commit](gray-failures.md), three of them at a wait below 30 ms, which no longer causes one. No change to storage was tried, since neither run could have shown its gain.

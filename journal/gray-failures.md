@@ -40,3 +40,4 @@ The voters need one, and their pre-votes prove their own links.
 - A primary counted its own disk as fast for its first 250 ms, even where the successor would need it. The earlier handover exposed that, in `TestPrimaryStaysWhileEveryQuorumHasSlowDisk`.
 - Being twice as fast is not enough for a handover after one wait. On starved [separate machines](production-run.md#release-050) the voters reported 5 to 28 ms, and a handover took 25 to 80 ms.
   One run had 48 handovers of slow primaries on four shards. The successor must now report less than 5 ms.
+- Even a quick handover was too eager at a wait of 20 ms. At 100,000/s on shared hosts, three such handovers coincided with 5,000 to 9,000 late payments each. The primary now waits for 30 ms. That step's gain was not measured.
