@@ -29,3 +29,28 @@ The forwarder therefore sends each 256 KiB chunk as soon as it has written it, f
 - When the head loses its donor, every link ends and forms again. The manifest lists the forwarders, so that no node follows one that it feeds.
 - A node that keeps its log may get a snapshot from an unverified donor, which only that log proves. It forwards nothing.
 
+## Measurements
+
+`bench/repair.sh` on an idle AMD EPYC virtual machine with 32 cores, with TLS and data on tmpfs. The four experiments ran side by side on 6 to 9 cores each, three times, alternating with the build from before these changes.
+"Current" runs from the start of the processes until each is ready.
+
+| experiment | before | after | change that gains it |
+|---|---|---|---|
+| A voter copies 1.2 GB at 200 MiB/s, under 40,000 payments/s: transfer and check | 6.5 to 6.7 s | 5.8 s | Record files are checked while the next arrive, not in one pass at the end. |
+| The same: current | 7.1 to 7.3 s | 6.3 to 6.4 s | |
+| Its donor is killed at 66%: bytes beyond one copy | all that had arrived | 3% | Assembly. |
+| The same: pause before the next donor | 3.9 s | 0.1 to 0.2 s | The wait follows what a change would repeat. |
+| The same: current | 16.0 to 16.2 s | 9.0 to 9.2 s | |
+| One relay copies 0.23 GB at 20 MiB/s over 70 ms, under 2,000 payments/s | 11.7 to 13.6 s | 13.1 to 13.5 s | None. The fastest run's snapshot was 10% smaller. |
+| All 12 nodes of its region | 65.1 to 65.8 s | 17.4, **28.4**, **28.1** s | The chain. |
+
+No payment was late in any of these runs.
+
+**The two slow refills** had both relays on one donor, at half the rate each: donors were drawn at random, which the design had overlooked. A relay now prefers its planned parent, and the plan spreads those.
+After that change there was one run only, on three cores of an overloaded machine, with 84 MB at 7 MiB/s: both relays had the full rate, and the region took 20.2 s against one relay's 13.1 s.
+Its last reader had the snapshot 2 s after the relays; the rest was the start of 12 processes on three cores, where 2.3% of the payments were late.
+
+**A late death.** One run on those three cores killed the donor at 95% of 285 MB. That repeated 10.7% of the bytes.
+
+**Time lags behind bytes.** After the death at 66%, the second session took 4.2 s for 460 MB, which the link carries in 2.2 s. A snapshot of this size has only five record files, and each is scanned by the donor, indexed and then written in turn.
+With thousands of files, three are always in different phases and the link has other files to carry, but no large shard was run.
