@@ -118,7 +118,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 	}
 	arguments := []string{"-test.run=" + m.seedTestName, "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
 	if m.isRedundant {
-		arguments = []string{"-test.skip=Replays", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
+		arguments = []string{"-test.skip=Replays|ClusterSeeds|LossSeeds", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
 	} else if m.testName != "" {
 		arguments = []string{"-test.run=" + m.testName}
 	}
