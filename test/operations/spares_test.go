@@ -38,3 +38,24 @@ func TestSpareMembersSurviveLossOfStore(t *testing.T) {
 	}
 	h.run("verify", "all 8 replicas match")
 }
+
+func TestOnlyOneShardGetsSpareThatTwoOperatorsName(t *testing.T) {
+	t.Parallel()
+	const spareID = "home-a-spare1-1"
+	h := startHarness(t, devcluster.Options{ShardCount: 2, SpareHostCount: 1, Configure: func(cluster *config.Cluster) {
+		cluster.SpareNodes = slices.DeleteFunc(cluster.SpareNodes, func(spare config.SpareNode) bool { return spare.ID != spareID })
+	}})
+	results := make(chan error)
+	for _, id := range []string{"s0-voter2", "s1-voter2"} {
+		go func() {
+			_, err := h.try("replace-node " + id + " " + spareID)
+			results <- err
+		}()
+	}
+	first, second := <-results, <-results
+	_, isInFirst := h.getShard(0).FindNode(spareID)
+	_, isInSecond := h.getShard(1).FindNode(spareID)
+	if (first == nil) == (second == nil) || isInFirst == isInSecond {
+		t.Errorf("errors=[%v, %v] and membership=[%t, %t]; expected one success, and the spare in one shard", first, second, isInFirst, isInSecond)
+	}
+}

@@ -41,7 +41,7 @@ func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string
 		record := shard.Record{StoreID: storeID, Epoch: gtid.DrawOriginOffset(), Configuration: durability.Configuration{Rule: layout.Rule}}
 		err = t.store.ReplaceShard(ctx, shardView.ID, record, layout)
 	}
-	return describeError(err), nil
+	return planner.DescribeRetry(err), nil
 }
 
 // allocateStoreID returns a store identity that is new, and the same for every

@@ -98,11 +98,11 @@ func (c *controller) buildRecovery(ctx context.Context, request adminapi.Request
 func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, error) {
 	storeID, err := t.allocateStoreID(ctx)
 	if err != nil {
-		return describeError(err), nil
+		return planner.DescribeRetry(err), nil
 	}
 	if shard.MayHaveLostFormatHold() {
 		if err := t.restoreFormatHold(ctx); err != nil {
-			return describeError(err), nil
+			return planner.DescribeRetry(err), nil
 		}
 	}
 	if !hasRecordOf(shard, storeID) {
@@ -151,7 +151,7 @@ func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID
 	if err == nil {
 		t.groupInCharge.Store(&t.group) // Until the next poll confirms it.
 	}
-	return cmp.Or(describeError(err), storedRecordDetail)
+	return cmp.Or(planner.DescribeRetry(err), storedRecordDetail)
 }
 
 // forceRecovery fences every reachable node, and then writes a record whose
@@ -163,7 +163,7 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	pendingProbe, probeErr := t.probeHiddenPrimaries(ctx, shard)
 	shard, err := t.observeShard(ctx) // The probes can take seconds.
 	if err != nil || hasRecordOf(shard, storeID) {
-		return cmp.Or(describeError(err), storedRecordDetail), nil
+		return cmp.Or(planner.DescribeRetry(err), storedRecordDetail), nil
 	}
 	shard = t.observeConfiguredNodes(ctx, phaseApplying, shard)[0]
 	if primary, isElected := shard.FindElectedPrimary(); isElected {
@@ -227,7 +227,7 @@ func (t *task) reviseRecovery(ctx context.Context, shard planner.Shard) (plan pl
 func (t *task) awaitFailover(ctx context.Context, shard planner.Shard) string {
 	if record, isChanged := planner.RebindSource(shard, t.step.Recovery.History); isChanged {
 		if _, err := t.store.SwapShard(ctx, shard.ID, record); err != nil {
-			return describeError(err)
+			return planner.DescribeRetry(err)
 		}
 	}
 	return shard.DescribeOutage()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/topology"
 )
 
 // spareClaimsKey is rewritten with each layout that takes a free spare node, so that two leaders cannot give one node to two shards.
@@ -178,6 +180,33 @@ func (c *controller) storeReplacementChange(ctx context.Context, change planner.
 		c.report(change.Shard, change.Event, change.Detail, change.Reason)
 	}
 	return err
+}
+
+// storeLayout is an attempt to replace shard's layout. One that adds a spare node claims it, as an automatic replacement does.
+func (c *controller) storeLayout(ctx context.Context, shard planner.Shard, layout topology.Layout) (pending string, err error) {
+	added := slices.DeleteFunc(slices.Clone(c.Cluster.SpareNodes), func(spare config.SpareNode) bool {
+		return layout.Nodes[spare.ID].ID == "" || shard.Layout.Nodes[spare.ID].ID != ""
+	})
+	if len(added) == 0 {
+		return planner.DescribeRetry(c.store.SwapLayout(ctx, shard.ID, layout)), nil
+	}
+	claims, err := c.store.ReadDocument(ctx, spareClaimsKey)
+	if err != nil {
+		return planner.DescribeRetry(err), nil
+	}
+	stored, err := c.fleet.readAll(ctx)
+	if err != nil {
+		return planner.DescribeRetry(err), nil
+	}
+	for id, other := range stored {
+		for _, spare := range added {
+			if _, isMember := other.Layout.Nodes[spare.ID]; isMember && id != shard.ID {
+				return "", fmt.Errorf("shard=%d has taken spare node=%s; name another", id, spare.ID)
+			}
+		}
+	}
+	_, err = c.store.SwapLayoutAndGuard(ctx, shard.ID, layout, claims)
+	return planner.DescribeRetry(err), nil
 }
 
 func (c *controller) sendSpareRequest(ctx context.Context, request planner.SpareRequest) {

@@ -95,7 +95,7 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 	delays := backoff.ExponentialBackOff{InitialInterval: minCheckInterval, MaxInterval: maxCheckInterval, Multiplier: 1.25}
 	for {
 		shard, err := t.observeShard(ctx)
-		pending := describeError(err)
+		pending := planner.DescribeRetry(err)
 		var refusal error
 		if err == nil {
 			pending, refusal = t.runAttempt(ctx, shard, try)
@@ -118,8 +118,6 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 		}
 	}
 }
-
-func describeError(err error) string { return planner.DescribeRetry(err) }
 
 func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
 	// A layout seems outdated if it changed during the poll. It is so only if a second read returns it again.
@@ -144,7 +142,7 @@ func (t *task) advanceStage(ctx context.Context, runner *planner.StageRunner, sh
 		action, err = runner.HandleSwitchover(shard, action, t.switchOver(ctx, shard, *action.Switchover))
 	}
 	if action.Layout != nil {
-		return describeError(t.store.SwapLayout(ctx, shard.ID, *action.Layout)), nil
+		return t.storeLayout(ctx, shard, *action.Layout)
 	}
 	return action.Pending, err
 }

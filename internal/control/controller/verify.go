@@ -42,7 +42,7 @@ func (t *task) verifyShard(ctx context.Context) error {
 		if position, err = t.nodes.ProposeChecksum(ctx, shard.Layout.Nodes[shard.Record.Primary].AdminAddress); jsonhttp.IsRefusal(err) {
 			return "", err
 		}
-		return describeError(err), nil
+		return planner.DescribeRetry(err), nil
 	})
 	if err != nil {
 		return err
