@@ -43,6 +43,26 @@ func TestBacklogIsResentWithoutConnecting(t *testing.T) {
 	})
 }
 
+func TestNewVoterIsConnectedBeforeItsElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const dialDelay = 100 * time.Millisecond
+		client, shard := connectToFake(t, Options{}, func(string, []string) string { return okReply })
+		if _, err := client.Transfer(t.Context(), testPayment); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		shard.Update(func(state *routingtest.State) { state.DialDelay = dialDelay })
+		shard.AddVoter("voter6:1")
+		time.Sleep(dialDelay + time.Millisecond)
+		shard.Pause("voter1:1", "voter2:1", "voter3:1", "voter4:1", "voter5:1")
+		shard.Publish("voter6:1")
+		start := time.Now()
+		if _, err := client.Transfer(t.Context(), testPayment); err != nil || time.Since(start) > 0 {
+			t.Errorf("Transfer returned err=%v after elapsed=%s, expected a reply without a handshake", err, time.Since(start))
+		}
+	})
+}
+
 func TestReelectedPrimaryKeepsItsRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, shard := connectToFake(t, Options{}, func(string, []string) string {

@@ -30,6 +30,7 @@ import (
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/rebuild"
 	"example.com/cascade/internal/serving/discovery"
+	"example.com/cascade/internal/serving/server"
 )
 
 // catchUpBurstSize is the most that the catch-up budget lets through at once.
@@ -77,6 +78,7 @@ type Host struct {
 	ledAt atomic.Pointer[time.Time]
 	// routesKnown is closed once routes is set.
 	routesKnown chan struct{}
+	voters      server.VoterWatch
 	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
 	isContactOverdue atomic.Bool
 	evidence         evidenceKeeper

@@ -127,6 +127,9 @@ func (h *Host) setRoutes(routes *topology.Routes) {
 	if h.routes.Swap(routes) == nil {
 		close(h.routesKnown)
 	}
+	if h.spec.Shard < len(routes.Shards) {
+		h.voters.Observe(routes.Shards[h.spec.Shard].Nodes)
+	}
 	h.notifyViewChange()
 }
 

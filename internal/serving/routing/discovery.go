@@ -163,12 +163,7 @@ func (d *discovery) applyDescription(ctx context.Context, description shardDescr
 		return
 	}
 	d.describedEpoch = description.epoch
-	var voters []string
-	for _, member := range description.members {
-		if member.IsVoter() {
-			voters = append(voters, member.Address)
-		}
-	}
+	voters := description.listVoters()
 	d.shard.SetVoters(voters)
 	d.shard.PublishPrimary(description.epoch, description.primary)
 	if d.members.Swap(&description.members) == nil {
@@ -198,7 +193,7 @@ func (d *discovery) startWatcher(ctx context.Context, address string) (stop cont
 	return stop
 }
 
-// watchVoter publishes the primaries that the voter at address learns of, until its connection fails.
+// watchVoter publishes the primaries and voters that the voter at address learns of, until its connection fails.
 func (d *discovery) watchVoter(ctx context.Context, address string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -211,8 +206,25 @@ func (d *discovery) watchVoter(ctx context.Context, address string) {
 	}
 	d.connectedVoters.Store(address, socket)
 	defer d.connectedVoters.CompareAndDelete(address, socket)
-	for err == nil {
-		err = d.waitForPrimary(socket)
+	// The first call does not block. Later ones also end when the voters differ from the last list.
+	var listed []string
+	for timeout := time.Duration(0); ; timeout = watchDuration {
+		routeReply, err := d.waitForPrimary(socket, timeout)
+		if err != nil {
+			return
+		}
+		description, err := parseDescription(routeReply)
+		if err != nil { // A node without routes still knows its primary.
+			continue
+		}
+		// Only a change counts, so that a voter with outdated routes does not keep undoing what the others report.
+		voters := description.listVoters()
+		if listed == nil && !slices.Equal(voters, d.shard.listVoters()) {
+			d.shard.RequestRefresh()
+		} else if listed != nil && !slices.Equal(voters, listed) {
+			d.applyDescription(d.cluster.ctx, description)
+		}
+		listed = voters
 	}
 }
 
@@ -244,14 +256,19 @@ func (d *discovery) reportUnreachable(ctx context.Context, route *route) {
 	}
 }
 
-func (d *discovery) waitForPrimary(socket net.Conn) error {
+// waitForPrimary publishes the reply to one CASCADE.WAITPRIMARY, and returns that to a CASCADE.ROUTE behind it.
+func (d *discovery) waitForPrimary(socket net.Conn, timeout time.Duration) (routeReply []byte, err error) {
 	knownEpoch := d.shard.route.Load().epoch
 	replies, err := exchangeCommands(socket, watchDuration+watchGrace,
-		[]string{"CASCADE.WAITPRIMARY", fmt.Sprint(uint64(knownEpoch)), fmt.Sprint(watchDuration.Milliseconds())})
+		[]string{"CASCADE.WAITPRIMARY", fmt.Sprint(uint64(knownEpoch)), fmt.Sprint(timeout.Milliseconds())}, []string{"CASCADE.ROUTE", strconv.Itoa(d.shard.index)})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	fields, err := ParseArray(DecodeReply(replies[0]), 3)
+	return replies[1], d.publishReply(replies[0], knownEpoch)
+}
+
+func (d *discovery) publishReply(reply []byte, knownEpoch gtid.Epoch) error {
+	fields, err := ParseArray(DecodeReply(reply), 3)
 	if err != nil {
 		return err
 	}
@@ -280,6 +297,15 @@ type shardDescription struct {
 	epoch      gtid.Epoch
 	primary    string
 	members    []Member
+}
+
+func (d shardDescription) listVoters() (addresses []string) {
+	for _, member := range d.members {
+		if member.IsVoter() {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
 }
 
 // describeShard returns the first answer to CASCADE.ROUTE. It starts at a random

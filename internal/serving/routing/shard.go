@@ -45,13 +45,15 @@ type Shard struct {
 
 	mutex  sync.Mutex
 	voters []string
+	// votersReplaced is closed when voters changes.
+	votersReplaced chan struct{}
 	// elected is the address of the newest known primary.
 	elected string
 }
 
 // NewShard returns a Shard without a primary.
 func NewShard(dialer *Dialer, shardIndex int, slots *hashslot.Map) *Shard {
-	s := &Shard{dialer: dialer, index: shardIndex, slots: slots, refreshRequests: wakeup.New()}
+	s := &Shard{dialer: dialer, index: shardIndex, slots: slots, refreshRequests: wakeup.New(), votersReplaced: make(chan struct{})}
 	s.fence.index = 1 + rand.N(math.MaxUint16)
 	s.route.Store(&route{replaced: make(chan struct{}), endLeadership: func() {}})
 	return s
@@ -127,7 +129,17 @@ func (s *Shard) GetPrimary() string { return s.route.Load().address }
 func (s *Shard) SetVoters(addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.voters = addresses
+	if !slices.Equal(addresses, s.voters) {
+		close(s.votersReplaced)
+		s.voters, s.votersReplaced = addresses, make(chan struct{})
+	}
+}
+
+// watchVoters returns a channel that the next change of the voters closes.
+func (s *Shard) watchVoters() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.votersReplaced
 }
 
 func (s *Shard) listVoters() []string {

@@ -114,10 +114,15 @@ func (s *Stream) abandonAll() {
 
 func (s *Stream) maintainStandby() {
 	for s.ctx.Err() == nil {
+		votersReplaced := s.shard.watchVoters()
 		if !errors.As(s.queue.getLastError(), new(*RejectionError)) {
 			s.links.connectToVoters()
 		}
-		wakeup.Sleep(s.ctx, redialInterval)
+		select {
+		case <-votersReplaced:
+		case <-time.After(redialInterval):
+		case <-s.ctx.Done():
+		}
 	}
 }
 

@@ -146,6 +146,7 @@ func (t *topologyView) writeClusterInfo(replies *resp.Writer, shards []shardView
 // runRoute handles CASCADE.ROUTE shard. It replies [shard_count, epoch, primary's
 // address, [[address, role, region], ...]] with every node that is not drained.
 func runRoute(c *connection, operands [][]byte) {
+	voters := c.server.options.Voters.getContext()
 	routes := c.server.options.Routes()
 	if !c.server.checkRoutes(&c.replies, routes) {
 		return
@@ -154,6 +155,9 @@ func runRoute(c *connection, operands [][]byte) {
 	if !ok || shard < 0 || shard >= int64(len(routes.Shards)) {
 		writeErrorf(&c.replies, "shard=%.32q is not an integer from 0 to %d", operands[0], len(routes.Shards)-1)
 		return
+	}
+	if int(shard) == c.server.options.Shard {
+		c.listedVoters = voters
 	}
 	route := c.server.topology.getRoute(routes, int(shard))
 	primary, _ := route.FindNode(route.Primary)
@@ -172,7 +176,8 @@ func runRoute(c *connection, operands [][]byte) {
 // runWaitPrimary handles CASCADE.WAITPRIMARY epoch timeout_ms. It blocks until the
 // node knows a primary of a higher epoch, or for the timeout, and then replies
 // [shard, epoch, address] of the newest primary known. A node that becomes a
-// candidate replies at once, and adds its own address.
+// candidate replies at once, and adds its own address. It also replies once if the
+// voters have changed since CASCADE.ROUTE listed them on this connection.
 func runWaitPrimary(c *connection, operands [][]byte) {
 	epoch, isEpochValid := resp.ParseInteger(operands[0])
 	timeoutMs, isTimeoutValid := resp.ParseInteger(operands[1])
@@ -183,6 +188,14 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 	s := c.server
 	c.pipeline.detach()
 	ctx, cancel := context.WithTimeout(c.Socket.InputContext(), time.Duration(min(timeoutMs, maxWaitPrimaryTimeout.Milliseconds()))*time.Millisecond)
+	if c.listedVoters != nil {
+		stop := context.AfterFunc(c.listedVoters, cancel)
+		defer func() {
+			if !stop() {
+				c.listedVoters = nil
+			}
+		}()
+	}
 	s.executor.WaitForPrimary(ctx, gtid.Epoch(epoch))
 	cancel()
 	progress := s.executor.Progress()

@@ -121,6 +121,29 @@ func TestWaitPrimary(t *testing.T) {
 	})
 }
 
+func TestWaitPrimaryEndsOnceWhenListedVotersChange(t *testing.T) {
+	voters := new(VoterWatch)
+	runServer(t, Options{Voters: voters}, func(f *fixture) {
+		nodes := f.routes.Load().Shards[1].Nodes
+		voters.Observe(nodes)
+		lister, other := f.connect(), f.connect()
+		lister.send("CASCADE.ROUTE 1").expectReplies("[2 1 self:6379 [[far:6379 reader remote] [other:6379 voter home] [self:6379 voter home]]]")
+		other.send("CASCADE.WAITPRIMARY 1 60000")
+		lister.send("CASCADE.WAITPRIMARY 1 60000")
+		voters.Observe(nodes)
+		lister.expectNoReply()
+
+		voters.Observe(nil)
+		synctest.Wait()
+		start := time.Now()
+		if lister.expectReplies("[1 1 self:6379]"); time.Since(start) > 0 {
+			f.t.Errorf("the reply came after elapsed=%s, expected it at once", time.Since(start))
+		}
+		other.expectNoReply()
+		lister.send("CASCADE.WAITPRIMARY 1 60000").expectNoReply()
+	})
+}
+
 func TestClusterClientsConnect(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

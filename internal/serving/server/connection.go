@@ -37,6 +37,8 @@ type connection struct {
 	isAdmitted bool
 	// isPrimaryBound is set once the connection counts towards registry.primaryBoundCount.
 	isPrimaryBound bool
+	// listedVoters, unless nil, ends once the voters differ from those of the last CASCADE.ROUTE for this shard.
+	listedVoters context.Context
 
 	session  session
 	router   router

@@ -113,7 +113,8 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 func (f *forwarder) getShardLocked() *routing.Shard {
 	if f.shard == nil {
 		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, f.options.Routes().Slots)
-		go f.followPrimary(f.publishPrimary())
+		voters := f.options.Voters.getContext()
+		go f.followPrimary(voters, f.publishPrimary())
 	}
 	return f.shard
 }
@@ -132,9 +133,15 @@ func (f *forwarder) publishPrimary() gtid.Epoch {
 	return progress.PrimaryEpoch
 }
 
-func (f *forwarder) followPrimary(epoch gtid.Epoch) {
+// followPrimary publishes again after each change of the primary of epoch, or of the voters.
+func (f *forwarder) followPrimary(voters context.Context, epoch gtid.Epoch) {
 	for ; f.ctx.Err() == nil; epoch = f.publishPrimary() {
-		f.options.Executor.WaitForPrimary(f.ctx, epoch)
+		ctx, cancel := context.WithCancel(f.ctx)
+		stop := context.AfterFunc(voters, cancel)
+		f.options.Executor.WaitForPrimary(ctx, epoch)
+		stop()
+		cancel()
+		voters = f.options.Voters.getContext()
 	}
 }
 

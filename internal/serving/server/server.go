@@ -52,6 +52,8 @@ type Options struct {
 	Log *wal.Log
 	// Routes returns the current routes, or nil until they are known.
 	Routes func() *topology.Routes
+	// Voters observes the nodes of Shard in Routes. It may be nil if they never change.
+	Voters *VoterWatch
 	// VerifyRoutes is called when a client is told of another shard's primary. It
 	// must not block, and may be nil.
 	VerifyRoutes func()
@@ -105,6 +107,7 @@ func New(options Options) *Server {
 	options.MaxStaleness = cmp.Or(options.MaxStaleness, DefaultMaxStaleness)
 	options.Suspensions = cmp.Or(options.Suspensions, suspension.NewTracker(suspension.ReadTotal))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Voters = cmp.Or(options.Voters, new(VoterWatch))
 	if options.VerifyRoutes == nil {
 		options.VerifyRoutes = func() {}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -67,13 +68,16 @@ type Cluster struct {
 	epoch     int
 	primary   string
 	published chan struct{}
+	members   []routing.Member
+	// promoted is closed when members changes.
+	promoted chan struct{}
 }
 
 // NewCluster returns a cluster that lasts until ctx ends, and calls newHandler for each connection.
 func NewCluster(ctx context.Context, shardCount int, newHandler func() Handler) *Cluster {
 	return &Cluster{
 		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}, OpenCounts: map[string]int{}, Password: "secret"},
-		epoch: 1, primary: Members[0].Address, published: make(chan struct{}),
+		epoch: 1, primary: Members[0].Address, published: make(chan struct{}), members: Members, promoted: make(chan struct{}),
 	}
 }
 
@@ -97,6 +101,14 @@ func (c *Cluster) Publish(primary string) {
 	defer c.mutex.Unlock()
 	close(c.published)
 	c.epoch, c.primary, c.published = c.epoch+1, primary, make(chan struct{})
+}
+
+// AddVoter adds a voter to every shard, which ends each CASCADE.WAITPRIMARY in progress.
+func (c *Cluster) AddVoter(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.promoted)
+	c.members, c.promoted = append(slices.Clone(c.members), routing.Member{Address: address, Role: "voter", Region: "east"}), make(chan struct{})
 }
 
 // Dial is the routing.Dialer.Dial of the cluster.
@@ -178,7 +190,7 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 	if address == c.state.ForeignAddress {
 		clusterID, epoch, primary = "foreign", 1000, address
 	}
-	members, hasLargeRequests := Members, c.state.HasLargeRequests
+	members, votersChanged, hasLargeRequests := c.members, c.promoted, c.state.HasLargeRequests
 	if promoted := c.state.PromotedAddress; promoted != "" && !strings.HasPrefix(address, "voter") {
 		epoch, primary, members = 1000, promoted, []routing.Member{{Address: promoted, Role: "voter", Region: "east"}}
 	}
@@ -211,6 +223,7 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 			select {
 			case <-published:
 				return c.answer(address, command, handle)
+			case <-votersChanged:
 			case <-time.After(time.Duration(timeoutMs) * time.Millisecond):
 			case <-c.ctx.Done():
 			}
