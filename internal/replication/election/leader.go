@@ -22,6 +22,8 @@ type leaderState struct {
 	unreachableReports
 	regionReturn regionReturn
 	regionLinks  regionLinks
+	// regionProxy is the voter of the last ProposeRegionProxy since the last tick.
+	regionProxy string
 
 	requestsFailover bool
 	transfer         *transfer

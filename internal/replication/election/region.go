@@ -56,6 +56,13 @@ func (e *Elector) chooseReturnTarget(v *View, leadership Leadership) string {
 	return successors[0].ID
 }
 
+// ProposeRegionProxy reports that this primary withholds its replies only because it does not hear another region, which voter id does (R1).
+func (e *Elector) ProposeRegionProxy(v *View, id string) {
+	if canServeWriter(v, v.GetLeadership(), id) {
+		e.leader.regionProxy = id
+	}
+}
+
 // regionLinks holds a leader's smoothed round trip to each member in another region.
 type regionLinks struct {
 	roundTrips map[string]time.Duration

@@ -24,6 +24,7 @@ const (
 	reasonFailedSwitchover // a switchover's target has not run, and still could
 	reasonNotVoter         // it was elected on an older plan than its present one
 	reasonUnreachable      // a writer cannot connect to it
+	reasonRegionCutOff     // its replies wait for another region, which only other voters hear
 	reasonSlow
 	reasonOutsideRegion // the primary region works again
 )
@@ -64,6 +65,8 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 		decision = stepDown{reason: reasonNotVoter, target: e.chooseSuccessor(v, leadership)}
 	case l.writerProxy != "":
 		decision = stepDown{reason: reasonUnreachable, target: l.writerProxy}
+	case l.regionProxy != "":
+		decision = stepDown{reason: reasonRegionCutOff, target: l.regionProxy}
 	case l.slowness.IsDue(e.getLatencyLimit(v)):
 		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency, func(Follower) bool { return true }), latency: latency}
 	case l.slowness.IsCommitOverdue():
@@ -79,7 +82,7 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 
 func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
 	l := &e.leader
-	l.requestsFailover, l.writerProxy = decision.reason != reasonNone && decision.target == "", ""
+	l.requestsFailover, l.writerProxy, l.regionProxy = decision.reason != reasonNone && decision.target == "", "", ""
 	next := transfer{target: decision.target, drainedBy: v.Now + e.timeouts.DrainTimeout}
 	switch decision.reason {
 	case reasonNone:
@@ -91,6 +94,8 @@ func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
 	case reasonUnreachable:
 		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s has a client that could not connect for duration=%s", next.target, v.Now-l.writerUnreachableAt)
 		l.writerUnreachableAt = v.Now // The target may not run.
+	case reasonRegionCutOff:
+		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s reaches the other region for which max_region_lag waits", next.target)
 	case reasonOutsideRegion:
 		actions.report(shard.EventReturning, v.PromisedEpoch, "target=%s is in primary_region=%s", next.target, v.Plan.PrimaryRegion)
 		l.regionReturn = regionReturn{} // The target may not run.

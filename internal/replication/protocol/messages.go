@@ -35,6 +35,8 @@ type Message struct {
 	Introduction *Introduction         `cbor:",omitempty"`
 	SyncQuery    *regionlag.Query      `cbor:",omitempty"`
 	SyncReport   *regionlag.Report     `cbor:",omitempty"`
+	// ForwardedReport is a SyncReport that the sender, a voter, has received.
+	ForwardedReport *regionlag.Report `cbor:",omitempty"`
 }
 
 // IsOpenToReplicas reports whether a relay or reader may send the message. Each

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
@@ -20,6 +21,8 @@ type regionLagState struct {
 	// openAt is the last time at which the primary could reply, or the start of its epoch.
 	openAt        time.Duration
 	isWithholding bool
+	// reachableAt is when a voter first showed, after openAt, that another region holds what the replies wait for.
+	reachableAt time.Duration
 }
 
 // getMaxRegionLag returns the bound in force, or 0.
@@ -82,12 +85,15 @@ func (r *Replica) queryOtherRegions() {
 }
 
 // probeOtherRegions keeps a voter's connections with the distant relays open, so that it dials none as a new primary.
+// It forwards their reports to the primary. If there is no such relay, the readers take that part.
 func (r *Replica) probeOtherRegions() {
 	if r.getMaxRegionLag() == 0 || r.store.self.Role != shard.RoleVoter || !r.regionProbe.tryAcquire(r.clock.now, regionlag.ProbeInterval) {
 		return
 	}
+	isRemoteRelay := func(peer shard.Peer) bool { return peer.Role == shard.RoleRelay && r.isRemoteReplica(peer) }
+	hasRelay := slices.ContainsFunc(r.store.plan.Peers, isRemoteRelay)
 	for _, peer := range r.store.plan.Peers {
-		if peer.Role == shard.RoleRelay && r.isRemoteReplica(peer) {
+		if isRemoteRelay(peer) || !hasRelay && r.isRemoteReplica(peer) {
 			r.send(peer.ID, Message{SyncQuery: &regionlag.Query{}})
 		}
 	}
@@ -103,8 +109,26 @@ func (r *Replica) handleSyncQuery(from string, query regionlag.Query) {
 }
 
 func (r *Replica) handleSyncReport(from string, report regionlag.Report) {
-	if peer, found := r.findPeer(from); found && r.leadership != nil && r.isRemoteReplica(peer) {
+	switch peer, found := r.findPeer(from); {
+	case !found || !r.isRemoteReplica(peer):
+	case r.leadership != nil:
 		r.primary.regionLag.holders.Record(from, report, r.log.History())
+	case r.getMaxRegionLag() > 0 && r.upstream.IsFollowingLeader():
+		r.send(r.leader.id, Message{ForwardedReport: &report})
+	}
+}
+
+// handleForwardedReport proposes voter from as the successor, if it has heard for regionlag.HandoverDelay what this primary waits to hear.
+// The report opens no gate, since it may have been overtaken by one of an emptied disk (R3).
+func (r *Replica) handleForwardedReport(from string, report regionlag.Report) {
+	s := &r.primary.regionLag
+	if r.leadership == nil || !s.isWithholding || !report.IsVerified || report.Synced.Sequence < s.gate.GetRequired() || !r.log.History().Contains(report.Synced) {
+		return
+	}
+	if s.reachableAt <= s.openAt {
+		s.reachableAt = r.clock.now
+	} else if r.clock.now-s.reachableAt >= regionlag.HandoverDelay {
+		r.elector.ProposeRegionProxy(r.getElectionView(), from)
 	}
 }
 

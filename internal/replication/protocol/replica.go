@@ -188,7 +188,13 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 }
 
 // TickInterval returns how soon after the last Tick the replica needs the next.
-func (r *Replica) TickInterval() time.Duration { return r.elector.GetTickInterval(r.getElectionView()) }
+func (r *Replica) TickInterval() time.Duration {
+	interval := r.elector.GetTickInterval(r.getElectionView())
+	if r.getMaxRegionLag() > 0 {
+		return min(interval, tree.HedgeDelay) // Replies may wait for this node to find another parent.
+	}
+	return interval
+}
 
 func (r *Replica) readClock() tree.Instant { return tree.ClockOrigin.Add(r.options.ReadClock()) }
 
@@ -296,6 +302,8 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.handleSyncQuery(from, *message.SyncQuery)
 	case message.SyncReport != nil:
 		r.handleSyncReport(from, *message.SyncReport)
+	case message.ForwardedReport != nil:
+		r.handleForwardedReport(from, *message.ForwardedReport)
 	case message.MarkQuery != nil:
 		r.handleWatermarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:

@@ -24,7 +24,7 @@ func (r *Replica) buildUpstreamView() tree.UpstreamView {
 		Self: r.store.self, Peers: r.store.plan.Peers, Primary: r.leader.id, HasHistory: r.leader.epoch > 0,
 		Planned: r.getPlannedSource(), IsVoter: r.isVoter(), IsVerified: r.verification.IsVerified(),
 		CanChain: r.stateWriter.saved.FormatVersion >= shard.FormatVersion3, TickClock: r.clock.lastTick.Instant, LinkAllowance: r.elector.GetLinkAllowance(),
-		ForwardsSnapshots: r.store.plan.FormatVersion >= shard.FormatVersion5,
+		ForwardsSnapshots: r.store.plan.FormatVersion >= shard.FormatVersion5, HasRegionLag: r.getMaxRegionLag() > 0,
 	}
 }
 

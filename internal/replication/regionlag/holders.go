@@ -12,8 +12,11 @@ const (
 	QueryInterval = 25 * time.Millisecond
 	// UrgentQueryInterval replaces it for a primary that has just begun to withhold its replies.
 	UrgentQueryInterval = 5 * time.Millisecond
-	// ProbeInterval paces the queries of the other voters, which only keep their connections from closing.
+	// ProbeInterval paces the queries of the other voters, which keep their connections from closing.
 	ProbeInterval = 250 * time.Millisecond
+	// HandoverDelay is how long only other voters may hear that another region has caught up, before one of them takes over.
+	// After an outage the primary's own report may just come later than theirs.
+	HandoverDelay = 2 * ProbeInterval
 	// SyncDuration is how long a node syncs each frame at once after a query with RequestsSync.
 	SyncDuration = time.Second
 )

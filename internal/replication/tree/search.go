@@ -73,6 +73,28 @@ func (u *Upstream) continueSearch(now time.Duration, view UpstreamView) (isPurge
 	return s.isPurgeConfirmed && (s.canFollowSnapshot(view) || !s.awaitsRegionSnapshot(now, view))
 }
 
+// shouldHedge reports whether a relay or reader should ask another parent beside those that it has asked. Replies may be waiting
+// for it, and all of those are overdue: they are in its region, and have not answered. So one request at most crosses the long link.
+func (u *Upstream) shouldHedge(now time.Duration, view UpstreamView) bool {
+	isAwaited := func(s *stream) bool {
+		return s.heardAt > s.openedAt || now-s.openedAt < HedgeDelay ||
+			!slices.ContainsFunc(view.Peers, func(peer shard.Peer) bool { return peer.ID == s.Parent && peer.Region == view.Self.Region })
+	}
+	return view.HasRegionLag && !view.IsVoter && len(u.candidateStreams) > 0 && len(u.search.purged) == 0 &&
+		u.shouldSearch(now, view) && !slices.ContainsFunc(u.candidateStreams, isAwaited)
+}
+
+// hedgeSearch asks the best parent that this pass has not tried.
+func (u *Upstream) hedgeSearch(now time.Duration, view UpstreamView) {
+	for _, parent := range view.rankParents(u.options.Random) {
+		if !slices.Contains(u.search.tried, parent) && !slices.ContainsFunc(u.candidateStreams, func(s *stream) bool { return s.Parent == parent }) {
+			u.search.tried = append(u.search.tried, parent)
+			u.openCandidateStream(now, Source{Parent: parent})
+			return
+		}
+	}
+}
+
 // canFollowSnapshot reports whether a reader that needs a snapshot can get it from a node above it, while that receives it (T6).
 func (s *parentSearch) canFollowSnapshot(view UpstreamView) bool {
 	return s.isPurgeConfirmed && view.ForwardsSnapshots && !view.IsVoter && slices.ContainsFunc(view.Peers, func(peer shard.Peer) bool {

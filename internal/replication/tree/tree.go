@@ -21,6 +21,8 @@ const (
 	ParentTimeout = time.Second
 	// slowLinkTimeout is how long a candidate stream may wait for a reply when that delays no better parent.
 	slowLinkTimeout = 3 * time.Second
+	// HedgeDelay is how long a node of the same region may leave a request unanswered before one more is asked.
+	HedgeDelay = 50 * time.Millisecond
 	// stallTimeout is ParentTimeout for a parent that sends only heartbeats. It
 	// outlasts a failover, so that one reconnects nothing (T2).
 	stallTimeout = 3 * time.Second

@@ -18,7 +18,7 @@ type Upstream struct {
 	Freshness Freshness
 
 	current *stream
-	// candidateStreams holds one stream at most, except in the search for a purged frame.
+	// candidateStreams holds one stream at most, except in a hedged search or in that for a purged frame.
 	candidateStreams []*stream
 	lastStreamID     StreamID
 	// ancestors lists the nodes above this one, the parent last. It is shared
@@ -60,6 +60,9 @@ func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot 
 	u.advanceSecondary(now, view, isWorking)
 	for index := len(u.candidateStreams) - 1; index >= 0; index-- {
 		u.expireCandidateStream(now, u.candidateStreams[index], isWorking, view)
+	}
+	if !isWorking && u.shouldHedge(now, view) {
+		u.hedgeSearch(now, view)
 	}
 	if isFollowing := u.search.canFollowSnapshot(view); isFollowing || len(u.candidateStreams) > 0 {
 		return isFollowing

@@ -25,6 +25,8 @@ type UpstreamView struct {
 	CanChain bool
 	// ForwardsSnapshots is true if every node passes on the snapshot that it is receiving.
 	ForwardsSnapshots bool
+	// HasRegionLag is true if the primary's replies depend on how far other regions lag (R1).
+	HasRegionLag bool
 	// TickClock is the clock at the last tick.
 	TickClock Instant
 	// LinkAllowance is what a timeout adds for the measured round trips to the voters (F9).

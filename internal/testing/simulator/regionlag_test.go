@@ -73,6 +73,39 @@ func TestRegionLagCountsReadersWithoutRelays(t *testing.T) {
 	}, useRegionLag)
 }
 
+func TestRegionLagWaitsBrieflyForReadersOfSilentRelays(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		for _, relay := range s.listRegion("distant")[2:] {
+			s.separate(relay, removeNodes(s.nodes, relay)...)
+		}
+		s.runFor(2 * scenarioRegionLag)
+		s.expectWriteWithin(1500 * time.Millisecond)
+	}, useRegionLag)
+}
+
+func TestPrimaryCutOffFromOtherRegionsHandsOver(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.separate(s.primary, s.listRegion("distant")...)
+		s.runFor(2 * scenarioRegionLag)
+		s.expectWriteWithin(time.Second)
+		s.expect(s.getPrimary() != s.primary, "another primary replies")
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(5 * time.Second) })
+	}, useRegionLag)
+}
+
+func TestPrimaryStaysThroughOutageOfOtherRegions(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.expectNoEvent(shard.EventEstablished, func() {
+			s.separateDistantRegion()
+			s.runFor(3 * time.Second)
+			s.expectRecovery()
+		})
+	}, useRegionLag)
+}
+
 func TestRegionLagCountsPrimarysOwnPause(t *testing.T) {
 	t.Parallel()
 	runScenario(t, func(s *scenario) {
