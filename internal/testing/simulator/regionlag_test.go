@@ -58,6 +58,7 @@ func TestRegionLagWaitsForDistantDisks(t *testing.T) {
 		}
 		s.runFor(2 * scenarioRegionLag)
 		s.expectNoWriteFor(time.Second)
+		s.expect(s.getPrimary() == s.primary, "the primary stays, since no other voter could reply")
 		s.expectRecovery()
 	}, useRegionLag)
 }
