@@ -51,6 +51,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Time-ordered payment ids above storage](time-ordered-ids.md)
 - [The change feed](change-feed.md)
 - [A write carries its identity and its conditions](write-contract.md)
+- [Payments between shards: one channel for each pair of shards](channels.md)
 - [Reconciling payments between shards](reconcile.md)
 
 ## Clients and the gateway
