@@ -32,6 +32,20 @@ The primary decides, as one more reason to step down. A controller could balance
 
 A return is a switchover over the long link: half a round trip for the request, one for the votes and one for the first commit. At 16 ms, where a commit already takes over 20 ms, that makes some payments late. The aim was none, and is missed.
 
+One return at 2,000 payments/s on a busy machine, from the nodes' logs, with the client in the third region:
+
+| step | ms | of which the link |
+|---|---|---|
+| the client's request reaches the primary, which has just begun to hold requests | 8 | 8 |
+| the writes in flight commit, the target is asked to run, and its vote request returns | 43 | 32 |
+| the vote reaches the target | 11 | 8 |
+| the epoch's first frame commits, with the resent payments | 22 | 16 |
+| the reply | 8 | 8 |
+
+The log times the three middle rows, and the others are the link's delay. The unluckiest payment thus waits about 92 ms, and 72 with disks and processors that take no time. A payment is late at 50 ms.
+Asking the target without waiting for the writes in flight would leave 56 ms of link alone, and those writes in doubt. Also sending the old primary's vote with that request would leave 40 ms, to which disks and processors added 20 here.
+That needs a vote for an epoch that the candidate has not yet chosen, and would still not reach the aim, so neither was built.
+
 ## What went wrong
 
 - **A region's two voters fail a few milliseconds apart.** The ack set became 1+1+1 around the second, dead one. A voter that is unreachable now counts as lost once another of its region has failed.

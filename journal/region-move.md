@@ -23,7 +23,18 @@ In the first order the demoted voters received nothing for 1.2 s: they took them
 A node receives nothing for some round trips while it becomes a voter. With `max_region_lag: 250ms` and all five promoted at once, replies stopped for 305 to 363 ms, and often again for about 200.
 One relay is now promoted after the others. The longest gap before the switchover was then 76 to 115 ms, on a busier machine.
 
-## What remains
+## A client that stays behind
 
-A client that stays in the old region waits 372 to 395 ms, which is about five and a half round trips. Towards the client the same switchover takes 19 to 89 ms, so the election is not the cause.
-The likely one is that the client has no connection yet to a node that became a voter a second earlier. That was not traced, and no fix was tried.
+It waited 372 to 395 ms, which is about five and a half round trips. Towards the client the same switchover took 19 to 89 ms, so the election was not the cause.
+A client keeps a connection to every voter, but listed the voters only every 30 s, or after an unknown one had won. So TCP, TLS and `HELLO`, three round trips, followed the election. It also heard of the winner only through the old voters.
+
+| option | result |
+|---|---|
+| Connect to every relay and reader too | Doubles the connections of every client for a rare event. |
+| List the voters more often | A promotion precedes the switchover by about a second, so every client would poll every shard several times a second. |
+| Add the voters to the reply of `CASCADE.WAITPRIMARY` | Earlier clients take a fourth field for a candidate. |
+| **Send `CASCADE.ROUTE` behind each wait, and end a wait when the voters differ from that connection's last list** | No reply changes, and other clients are not woken. A node of 0.4.0 reports the change within 2 s. |
+
+Streams open their standby connections at that moment, not at their next poll, and so does a primary that will forward. The changes were not measured apart.
+Two round trips remain: the request to run, the candidate's notice to the client, the resent payment and its reply each cross the link once. [Performance](../docs/performance.md#regions) has the figures.
+The old primary could name its target to the clients, which would save one of them. That was not built.
