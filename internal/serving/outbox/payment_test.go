@@ -116,7 +116,7 @@ func TestBacklogIsBoundedAndDrainsFromStorage(t *testing.T) {
 	c.isLost = dropTo(1)
 	count, memo := int64(0), strings.Repeat("m", memoSize)
 	for ; c.send(fmt.Sprintf("TRANSFER {0}p%d {0}a {1}a 1 MINBALANCE -9999 MEMO %s", count, memo)) == "*2 pending @0"; count++ {
-		if count > backlogSize/10 {
+		if count > backlogSize/20 { // An entry has at least 20 bytes beside its memo.
 			t.Fatalf("the channel has taken count=%d payments", count)
 		}
 	}
