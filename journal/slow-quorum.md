@@ -48,5 +48,5 @@ Those frames change no data, so no reply waits for them any more, and a token na
 | before | 24, 24, 24 | 30, 30, 30 | 36, 42, 42 |
 | after | 18, 18, 18 | 30, 30, 30 | 36, 36, 36 |
 
-My runs of the old build never showed the tester's 29 to 47 s. A retry got through just before the dead primary's removal began. A write still waits for a sync that is in progress, so it takes 6 or 12 s.
+My runs of the old build never showed the 29 to 47 s that a tester, which is a model, had measured. A retry got through just before the dead primary's removal began. A write still waits for a sync that is in progress, so it takes 6 or 12 s.
 The first candidate gives up after 150 ms because its own disk is slow, which costs one of the six fsyncs. That stays, since another voter's disk is usually fast.

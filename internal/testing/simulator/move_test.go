@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -78,4 +79,31 @@ func TestOriginalOfMovedVotersAcknowledgesNothing(t *testing.T) {
 		})
 		s.expectWrites()
 	}, useThreeVoters, useOnlyVoters)
+}
+
+// runUnconfirmedMoves is Run with an operator who confirms moved disks only after the last fault (D12).
+func runUnconfirmedMoves(seed uint64, trace io.Writer) (Statistics, error) {
+	random := newRandom(seed)
+	s := newSimulation(drawConfig(random), random, trace)
+	move := fault{"unconfirmed_move", func(n *node, duration time.Duration) {
+		n.moveDisk(duration)
+		n.confirmsMoves = false
+	}}
+	return s.statistics, s.run(func() {
+		s.schedule(s.drawDuration(0, 8*time.Second), s.activateFormat)
+		s.runFor(s.drawDuration(0, time.Second))
+		s.runFaults(append(s.drawFaults(faults), move, move), 8*time.Second)
+		for _, n := range s.nodes {
+			n.confirmsMoves = true
+			if p := n.process; p != nil && p.directory != nil && p.directory.State().MovedFrom != "" {
+				n.kill()
+			}
+		}
+		s.checkAfterFaults()
+	})
+}
+
+func TestUnconfirmedMoveSeeds(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, runUnconfirmedMoves, *seedCount/2)
 }
