@@ -45,6 +45,8 @@ Replies depend on another region, and each change of primary waits a round trip 
 ## What went wrong
 
 - **One of 2,500 seeds exceeded the bound by 1.5 µs,** because the primary's clock ran 0.04% slow. A write now counts as old 1% early.
+- **One of 5,000 further seeds failed the check of R1, which asked too much.** A replaced primary that had heard nothing for a second got a delayed report, and acknowledged an old write while its successor's writes were too old.
+  That adds nothing to a loss: the successor had replied, so another region held the old write (R2). A reply that is delayed in the network looks the same. For such a reply the check now demands that another region holds the write itself, however young.
 - **A failover took 394 to 402 ms in place of 35,** at 70 ms, where one round trip was expected. The new primary had no connection to a relay, nor the relay to it. Every voter now asks the relays four times a second, which gave 94 to 119 ms on a busier machine.
 - **The simulator's relays ignored the request to sync at once,** so a new shard's first writes waited there, and not in the product.
 - **The first version had only the setting.** With two regions, `failover-region` leaves one, so no write would have been acknowledged until every voter had restarted with another file. `set-region-lag` changes the bound in the store.

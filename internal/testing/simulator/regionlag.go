@@ -53,6 +53,10 @@ func (c *checker) checkRegionLag(p *process, r request) {
 	oldCount := sort.Search(len(b.acknowledgements), func(index int) bool { return c.now-b.acknowledgements[index].time <= c.config.maxRegionLag })
 	if oldCount > 0 {
 		old := b.acknowledgements[oldCount-1]
+		// p has been replaced without knowing it, so its successor's replies require all that p has committed, even this write (R2).
+		if old.position.Epoch > r.epoch {
+			old.position = r.position
+		}
 		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.region != p.region && n.hasSynced(old.position) }) {
 			c.failf("R1", "node=%s replies, and no other region holds frame=%s, which was acknowledged at time=%s with max_region_lag=%s",
 				p.id, old.position, old.time, c.config.maxRegionLag)
