@@ -37,7 +37,7 @@ type cluster struct {
 func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
 	operationsShare := drawElement(c.random, 0, 0, 0.6)
-	return c.runShards(func(config config) func() {
+	return c.runShards(c.drawShardCount(), func(config config) func() {
 		if c.drawChance(operationsShare) {
 			return c.addShardWithController(config).runOperationsScript
 		}
@@ -48,7 +48,7 @@ func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 // RunLosses is RunCluster with forced failovers that lose acknowledged writes, on one end of a channel or on both.
 func RunLosses(seed uint64, trace io.Writer) (Statistics, error) {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
-	return c.runShards(func(config config) func() {
+	return c.runShards(c.drawShardCount(), func(config config) func() {
 		if len(c.shards) == 0 || c.drawChance(0.4) {
 			config.voterCount, config.rule, config.minAckSetSize = 5, durability.Majority, 2
 			return c.addShardWithController(config).runLossScript
@@ -58,10 +58,12 @@ func RunLosses(seed uint64, trace io.Writer) (Statistics, error) {
 	})
 }
 
+func (c *cluster) drawShardCount() int { return drawElement(c.random, 2, 2, 2, 3, 4) }
+
 // runShards calls addShard for each shard, runs the scripts that it returns beside the payers, and then checks the payments.
-func (c *cluster) runShards(addShard func(config) (script func())) (Statistics, error) {
+func (c *cluster) runShards(shardCount int, addShard func(config) (script func())) (Statistics, error) {
 	var scripts []func()
-	for range drawElement(c.random, 2, 2, 2, 3, 4) {
+	for range shardCount {
 		config := drawConfig(c.random)
 		config.relayCount, config.readerCount = min(config.relayCount, 1), min(config.readerCount, 1)
 		config.formatVersion = shard.MaxFormatVersion
@@ -93,7 +95,7 @@ func newCluster(e *environment) *cluster {
 	time.Sleep(time.Until(startTime))
 	e.advanceClock = time.Sleep
 	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3), maxBacklogSize: drawElement(e.random, 0, 0, 0, 500)}
-	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c}
+	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c, atomicShare: 0.25}
 	return c
 }
 

@@ -49,6 +49,10 @@ func TestLossSeeds(t *testing.T) {
 	runClusterSeeds(t, RunLosses, "repaired_lost_debit", "repaired_lost_credit", "reply_of_old_voters")
 }
 
+func TestGroupLossSeeds(t *testing.T) {
+	runClusterSeeds(t, RunGroupLosses, "repaired_lost_debit", "repaired_lost_credit", "refunded_leg")
+}
+
 func TestClusterSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	requireExactReplays(t, addBubble(t, RunCluster), (*scenarioSeedCount+2)/3)

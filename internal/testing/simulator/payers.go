@@ -31,6 +31,8 @@ type payers struct {
 	// legs is indexed by the amount minus firstAmount.
 	legs      []*leg
 	isStopped bool
+	// atomicShare is the probability that a request is an ATOMIC.
+	atomicShare float64
 	// retention is 0 if no payment expires.
 	retention time.Duration
 }
@@ -99,9 +101,7 @@ func (p *payers) addAccounts(tag string) {
 	addAccount := func(name string, balance int64, isPayer bool, delay time.Duration) {
 		added := &account{tag + name, tag, balance, isPayer}
 		p.accounts = append(p.accounts, added)
-		p.schedule(delay, func() {
-			p.sendWithRetries(added.key, fmt.Sprintf("SET %s %d NX", added.key, balance), math.MaxInt, func(reply) {})
-		})
+		p.schedule(delay, func() { p.openAccount(added) })
 	}
 	addAccount("rich", 1000*firstAmount, true, 0)
 	addAccount("poor", 3*firstAmount, true, 0)
@@ -109,12 +109,16 @@ func (p *payers) addAccounts(tag string) {
 	addAccount("late", 0, false, p.drawDuration(0, 2*paymentDuration))
 }
 
+func (p *payers) openAccount(a *account) {
+	p.sendWithRetries(a.key, fmt.Sprintf("SET %s %d NX", a.key, a.openingBalance), math.MaxInt, func(reply) {})
+}
+
 func (p *payers) drawAccount(isSuitable func(*account) bool) *account {
 	return drawElement(p.random, slices.DeleteFunc(slices.Clone(p.accounts), func(a *account) bool { return !isSuitable(a) })...)
 }
 
 func (p *payers) drawPayment() *payment {
-	drawn, tag := &payment{isAtomic: p.drawChance(0.25)}, drawElement(p.random, p.accounts...).tag
+	drawn, tag := &payment{isAtomic: p.drawChance(p.atomicShare)}, drawElement(p.random, p.accounts...).tag
 	legCount, prefix := 1, ""
 	if drawn.isAtomic {
 		legCount, prefix = 1+p.random.IntN(3), " DO 5 "

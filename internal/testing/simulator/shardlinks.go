@@ -12,7 +12,9 @@ type shardLinks struct {
 	// cutUntil is the time until which a link drops everything, by sender and receiver.
 	cutUntil                                                map[[2]int]time.Duration
 	lossProbability, duplicateProbability, delayProbability float64
-	isHealed                                                bool
+	// addedLatency bounds a random part of each message's delay.
+	addedLatency time.Duration
+	isHealed     bool
 }
 
 // startFaults loses, repeats and delays messages, and cuts links in one direction, until heal.
@@ -41,7 +43,7 @@ func (l *shardLinks) transmit(fromShard, toShard int, deliver func()) {
 	if l.now < l.cutUntil[[2]int{fromShard, toShard}] || l.drawChance(l.lossProbability) {
 		return
 	}
-	delay := l.drawDuration(100*time.Microsecond, 2*time.Millisecond)
+	delay := l.drawDuration(100*time.Microsecond, 2*time.Millisecond+l.addedLatency)
 	if l.drawChance(l.delayProbability) {
 		delay = l.drawSkewedDuration(maxMessageDelay)
 	}
