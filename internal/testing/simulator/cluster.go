@@ -36,6 +36,7 @@ type cluster struct {
 // The product's serving code reads the time itself, so the caller must be in a bubble of testing/synctest.
 func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
+	c.payers.retention = drawMilliseconds(c.random, 0, 0, 0, 0, 50, 1000, 5000)
 	operationsShare := drawElement(c.random, 0, 0, 0.6)
 	return c.runShards(c.drawShardCount(), func(config config) func() {
 		if c.drawChance(operationsShare) {
@@ -48,6 +49,9 @@ func RunCluster(seed uint64, trace io.Writer) (Statistics, error) {
 // RunLosses is RunCluster with forced failovers that lose acknowledged writes, on one end of a channel or on both.
 func RunLosses(seed uint64, trace io.Writer) (Statistics, error) {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
+	if c.drawChance(0.15) { // Most repairs would find their journals expired.
+		c.payers.retention = drawMilliseconds(c.random, 1000, 5000)
+	}
 	return c.runShards(c.drawShardCount(), func(config config) func() {
 		if len(c.shards) == 0 || c.drawChance(0.4) {
 			config.voterCount, config.rule, config.minAckSetSize = 5, durability.Majority, 2

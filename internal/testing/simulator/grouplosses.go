@@ -18,6 +18,9 @@ func RunGroupLosses(seed uint64, trace io.Writer) (Statistics, error) {
 	c.payers.atomicShare, c.links.addedLatency = 0.9, drawMilliseconds(c.random, 0, 20, 60)
 	burstAt := c.drawDuration(1500*time.Millisecond, 3*time.Second)
 	c.schedule(burstAt, c.payers.sendBurst)
+	if c.drawChance(0.5) { // A repair may then precede another shard's forced failover.
+		c.startScript(func() { c.reconcileDuringFaults(true) })
+	}
 	return c.runShards(3, func(config config) func() {
 		config.formatVersion = shard.MaxFormatVersion
 		if len(c.shards) == 2 && c.drawChance(0.7) {

@@ -21,7 +21,7 @@ func (s *simulation) runLossScript() {
 // loseLeadingVoters lets a few nodes fall behind, and forces a failover to them. The
 // others have mostly lost power by then, and otherwise keep committing behind a partition.
 func (n *node) loseLeadingVoters() {
-	lag, outage := n.drawSkewedDuration(3*time.Second), n.drawDuration(3*time.Second, maxFaultDuration)
+	lag, outage := n.drawSkewedDuration(3*time.Second), n.drawDuration(5*time.Second, maxFaultDuration)
 	members := n.controller.listMembers()
 	n.random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	survivors := slices.DeleteFunc(slices.Clone(members), func(member *node) bool { return member == n })
@@ -44,7 +44,7 @@ func (n *node) loseLeadingVoters() {
 			member.losePower(outage)
 		}
 	}
-	n.runFor(time.Second)
+	n.runFor(2500 * time.Millisecond) // A forced failover is refused while a survivor has recently streamed commits.
 	n.forceFailover()
-	n.runFor(outage)
+	n.runFor(outage - 2*time.Second)
 }

@@ -91,7 +91,7 @@ func (p *payers) start() {
 		}
 	}
 	p.schedule(p.drawDuration(0, time.Second), pay)
-	if p.retention = drawMilliseconds(p.random, 0, 0, 0, 0, 50, 1000, 5000); p.retention > 0 {
+	if p.retention > 0 {
 		p.expirePayments()
 	}
 }
