@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
@@ -25,6 +26,9 @@ type cluster struct {
 	minClockOffset, maxClockOffset time.Duration
 	// hasUnknownFrameTime is true once an epoch has started on a log that lacks its own last frame, as right after a snapshot.
 	hasUnknownFrameTime bool
+	// hasFalseConfirmation marks a channel whose recovered source has got a receipt from voters that a forced failover had replaced.
+	// They were confirmed to be stopped, so the ends may diverge for good (docs/guarantees.md).
+	hasFalseConfirmation map[channel.ID]bool
 
 	links  shardLinks
 	payers payers
@@ -99,6 +103,7 @@ func newCluster(e *environment) *cluster {
 	time.Sleep(time.Until(startTime))
 	e.advanceClock = time.Sleep
 	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3), maxBacklogSize: drawElement(e.random, 0, 0, 0, 500)}
+	c.hasFalseConfirmation = map[channel.ID]bool{}
 	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c, atomicShare: 0.25}
 	return c
 }

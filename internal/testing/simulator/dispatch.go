@@ -130,6 +130,10 @@ func (s *server) receiveDelivery(delivery channel.Delivery, answer func(channel.
 	s.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
 		receipt := call.GetReceipt(delivery.Header, err)
 		receipt.Time = s.shardClock.ReadHybrid().UnixNano()
+		c := s.clusterShard.cluster
+		if receipt.Refusal == "" && s.checker.findBranch(receipt.CreditedAt.Epoch) != s.checker.branch && c.shards[receipt.Source].checker.findBranch(receipt.SourceEpoch).firstEpoch > 0 {
+			c.hasFalseConfirmation[receipt.ID] = true
+		}
 		answer(receipt)
 	})
 }

@@ -28,7 +28,6 @@ func (c *cluster) checkPayments() {
 		return
 	}
 	if !c.reconcileAfterFaults() {
-		c.statistics["expired_journal"]++
 		return
 	}
 	c.waitForSettlement()
