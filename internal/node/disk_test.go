@@ -113,10 +113,12 @@ func TestLogsOfFourNodesLeaveSpaceOnTheirFileSystem(t *testing.T) {
 				requireNoError(t, errors.Join(r.log.Sync(), r.engine.Flush()))
 			}
 			time.Sleep(maintainInterval)
+			synctest.Wait() // The nodes' timers have fired at this same instant.
 		}
 		for _, r := range runtimes {
-			if report := r.host.diskReport.get(); report.Space != nodeapi.SpaceOK || r.log.Size() < testDiskSize/10 {
-				t.Errorf("node=%s has log_size=%d and disk=%+v, expected space=ok and a log of at least a tenth of it", r.host.NodeID, r.log.Size(), report)
+			// The retention is an upper bound, to which the last purge has cut the log.
+			if report := r.host.diskReport.get(); report.Space != nodeapi.SpaceOK || r.log.Size()+frameSize < testDiskSize/10 {
+				t.Errorf("node=%s has log_size=%d and disk=%+v, expected space=ok and a log within one frame of a tenth of it", r.host.NodeID, r.log.Size(), report)
 			}
 		}
 	})
