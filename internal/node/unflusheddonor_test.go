@@ -32,7 +32,7 @@ type unflushedReinstall struct {
 	// baseChecksum is that of the state after frames[2].
 	baseChecksum storage.Checksum
 	// intercept, unless nil, returns true if it has answered a request in place of the donor.
-	intercept func(http.ResponseWriter, *http.Request) bool
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 }
 
 // newUnflushedReinstall gives the donor a saved verified commit at frames[verifiedIndex].
@@ -56,7 +56,7 @@ func newUnflushedReinstall(t *testing.T, verifiedIndex int) *unflushedReinstall 
 	requireNoError(t, r.receiver.directory.SaveState(newState(gtid.GTID{})))
 	requireNoError(t, r.donor.host.directory.SaveState(newState(r.frames[verifiedIndex].Position().GTID)))
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if r.intercept == nil || !r.intercept(writer, request) {
+		if intercept := r.intercept.Load(); intercept == nil || !(*intercept)(writer, request) {
 			r.donor.host.serveDonor(writer, request)
 		}
 	}))
@@ -87,7 +87,7 @@ func (r *unflushedReinstall) runFirstSession(t *testing.T) (hasTransfer bool) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var sessionCount, partCount atomic.Int32
-	r.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
+	r.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
 		if strings.HasSuffix(request.URL.Path, "/part") {
 			partCount.Add(1)
 		}
@@ -95,7 +95,7 @@ func (r *unflushedReinstall) runFirstSession(t *testing.T) (hasTransfer bool) {
 			cancel()
 		}
 		return ctx.Err() != nil
-	}
+	}))
 	requireNoError(t, r.receiver.rebuilder.ReinstallStorage(ctx))
 	return partCount.Load() > 0
 }
@@ -110,12 +110,12 @@ func TestReinstallAcceptsDonorWhoseFlushPrecedesItsLog(t *testing.T) {
 func TestReinstallRepeatsSessionWhoseSpoolEndsBeforeItsLog(t *testing.T) {
 	r := newUnflushedReinstall(t, 4)
 	var sessionCount atomic.Int32
-	r.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
+	r.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
 		if strings.HasSuffix(request.URL.Path, "/sessions") {
 			sessionCount.Add(1)
 		}
 		return request.URL.Query().Get("session") != "" && sessionCount.Load() == 1 // The response has no frame.
-	}
+	}))
 	r.requireReinstall(t)
 	if sessionCount.Load() < 2 {
 		t.Errorf("session_count=%d, expected a second session", sessionCount.Load())
