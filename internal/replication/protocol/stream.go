@@ -45,13 +45,16 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 	if r.upstream.FinishReceive(r.clock.now, &receipt, &message) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", request.Parent, request.Start.GTID)
 	}
+	// Only now is a new stream the current one, whose stated timeout applies (F7).
+	if receipt.HasParentState && request.Mode == tree.ModeTail {
+		r.observeHeartbeat(message.ParentState)
+	}
 	r.advance()
 }
 
 func (r *Replica) observeParentState(request tree.Request, state tree.ParentState) {
 	if request.Mode == tree.ModeTail {
 		r.followLeader(request.Parent, request.Epoch)
-		r.observeHeartbeat(state)
 	}
 	if state.Marks != nil {
 		r.observeWatermarks(*state.Marks)

@@ -84,3 +84,46 @@ func TestCandidateBelowPromisesOfStoppedWinnerRunsAgainAtOnce(t *testing.T) {
 		s.expectWriteWithin(70 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+// The winner stops at any point of its first commit, and only some of its last messages have left.
+func TestWinnerThatStopsAmidItsMessagesCostsOneMoreShortTimeout(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.runFor(time.Second)
+		failedAt := s.now
+		var winner *node
+		s.observeEvent = func(n *node, event shard.Event) {
+			if event.Kind == shard.EventRevoked && winner == nil {
+				winner = n
+				s.schedule(s.drawSkewedDuration(3*time.Millisecond), func() { n.pause(time.Second) })
+			}
+		}
+		s.network.interceptMessage = func(from, _ *node, _ protocol.Message) bool { return from == winner && s.drawChance(0.5) }
+		s.primary.pause(time.Second)
+		s.expectWriteWithin(failedAt + 100*time.Millisecond - s.now)
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+// A voter that the next election needs gets only the first message of the winner's stream, which has no frame.
+func TestFirstAppendMessageOfWinnerSetsShortTimeout(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.runFor(time.Second)
+		failedAt := s.now
+		var winner *node
+		s.observeEvent = func(n *node, event shard.Event) {
+			if event.Kind == shard.EventRevoked && winner == nil {
+				winner = n
+			} else if event.Kind == shard.EventReparented && winner != nil && !winner.isDead {
+				for _, c := range n.process.streams {
+					c.child.inbox = nil
+				}
+				s.separate(winner, s.nodes...)
+				winner.powerOffIndefinitely()
+			}
+		}
+		s.network.interceptMessage = func(from, _ *node, _ protocol.Message) bool { return from == winner }
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(failedAt + 70*time.Millisecond - s.now)
+	}, useOnlyVoters, useSteadyLoad)
+}
