@@ -120,6 +120,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Independent check](independent-check.md)
 - [Review of the simulator's changes](oracle-review.md)
 - [Review of the changed tests](test-review.md)
+- [Review of the tests since 1e4d744f](review-since-1e4d744f.md)
 
 ## Measurements
 
