@@ -131,7 +131,8 @@ func (r *ReplicaRuntime) runMaintenance(ctx context.Context) error {
 		if err := lifecycle.CheckUnappliedLog(r.log, r.engine.AppliedSequence()); err != nil {
 			return err
 		}
-		purgeLimit := min(r.engine.Durable(), r.donor.RetainedSequence(), r.repairs.GetPurgeLimit())
+		forwardedSequence := r.host.rebuilder.GetForwarder().GetRetainedSequence(r.log)
+		purgeLimit := min(r.engine.Durable(), r.donor.RetainedSequence(), forwardedSequence, r.repairs.GetPurgeLimit())
 		if report := r.host.diskReport.get(); report.TotalBytes > 0 {
 			r.log.SetRetentionSize(r.host.getLogRetention(report.TotalBytes, report.AvailableBytes))
 		}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net/http"
 	"time"
 
 	"example.com/cascade/internal/model/shard"
@@ -17,7 +16,7 @@ func (h *Host) newForwarder() *snapshot.Forwarder {
 			FS: h.FS, Directory: h.directory.ForwardedPath(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Limiter: h.limiter, Logger: h.Logger,
 		},
 		NodeID: h.NodeID, GetHoldTime: h.getForwardHoldTime,
-		FindDonor: func() http.Handler {
+		FindDonor: func() *snapshot.Donor {
 			if r := h.runtime.Load(); r != nil && r.ctx.Err() == nil && r.getProgress().CanDonate {
 				return r.donor
 			}

@@ -177,8 +177,10 @@ func (d *Donor) serveGuarded(writer http.ResponseWriter, request *http.Request, 
 
 // RetainedSequence returns the sequence after which sessions need the log, or
 // the highest possible sequence if none does.
-func (d *Donor) RetainedSequence() gtid.Sequence {
-	retained, logSize := gtid.Sequence(math.MaxUint64), d.options.Log.Size()
+func (d *Donor) RetainedSequence() gtid.Sequence { return d.getRetainedSequence(d.options.Log.Size()) }
+
+func (d *Donor) getRetainedSequence(logSize int64) gtid.Sequence {
+	retained := gtid.Sequence(math.MaxUint64)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, e := range d.exports {
@@ -187,6 +189,15 @@ func (d *Donor) RetainedSequence() gtid.Sequence {
 		}
 	}
 	return retained
+}
+
+// setMaxLogSize changes the log size above which the present sessions retain nothing.
+func (d *Donor) setMaxLogSize(size int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, e := range d.exports {
+		e.maxLogSize = size
+	}
 }
 
 // Close aborts all transfers and removes the exports. Afterwards the donor no

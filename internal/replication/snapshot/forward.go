@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
 )
 
 const (
@@ -29,7 +30,7 @@ type ForwarderOptions struct {
 	// GetHoldTime returns for how long a search for a donor keeps followerID from leaving the region. Two nodes must not hold each other.
 	GetHoldTime func(followerID string) time.Duration
 	// FindDonor returns the node's own donor, or nil while that may not serve.
-	FindDonor func() http.Handler
+	FindDonor func() *Donor
 }
 
 // Forwarder serves the snapshot that its node is receiving to one other node, byte by byte as it arrives.
@@ -66,6 +67,12 @@ func NewForwarder(options ForwarderOptions) *Forwarder {
 // Close aborts the transfer.
 func (f *Forwarder) Close() { f.sessions.Close() }
 
+// GetRetainedSequence is Donor.RetainedSequence for the forwarded session. log is the node's, which continues
+// the spool. A session thus keeps the frames that its receiver lacks across every restart of the replica.
+func (f *Forwarder) GetRetainedSequence(log *wal.Log) gtid.Sequence {
+	return f.sessions.getRetainedSequence(log.Size())
+}
+
 // startFetch ends a session from an earlier Fetch, whose files this one may overwrite.
 func (f *Forwarder) startFetch() (end func()) {
 	if f == nil {
@@ -97,6 +104,7 @@ func (f *Forwarder) startSource(next *source) (end func(isComplete bool)) {
 		if !isComplete {
 			f.sessions.endSessions()
 		}
+		f.sessions.setMaxLogSize(next.spool.Size() + maxPinnedSize) // The spool becomes the node's log.
 		next.endSpool()
 		next.spoolReaders.Wait()
 	}
@@ -153,7 +161,8 @@ func (f *Forwarder) createSession(request *http.Request) (Manifest, error) {
 	}
 	manifest := f.source.manifest
 	manifest.SessionID, manifest.Forwarders = forwardedSessionPrefix+rand.Text(), append(slices.Clip(manifest.Forwarders), f.options.NodeID)
-	return f.sessions.startSession(request, manifest.SessionID, &export{progress: f.source.progress}, func() (Manifest, error) {
+	created := &export{progress: f.source.progress, retained: manifest.Checkpoint.Position().Sequence}
+	return f.sessions.startSession(request, manifest.SessionID, created, func() (Manifest, error) {
 		fileSystem := f.options.FS
 		for _, file := range manifest.Files {
 			path := f.sessions.getPath(manifest.SessionID, file.Name)
@@ -168,10 +177,15 @@ func (f *Forwarder) createSession(request *http.Request) (Manifest, error) {
 	})
 }
 
-// serveLog sends the spool. Once the node has installed that, its donor continues. In between there are no new frames.
+// serveLog sends the spool. Once the node has installed that, the log of its donor continues. In between there are no new frames.
+// Like a Donor's session, it records the receiver's position, and is outside the bandwidth budget.
 func (f *Forwarder) serveLog(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	if _, err := f.sessions.useSession(query.Get("session"), 0); err != nil {
+	after, err := parsePosition(query)
+	if err == nil {
+		_, err = f.sessions.useSession(query.Get("session"), after.Sequence)
+	}
+	if err != nil {
 		jsonhttp.WriteError(writer, err)
 		return
 	}
@@ -186,22 +200,21 @@ func (f *Forwarder) serveLog(writer http.ResponseWriter, request *http.Request) 
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
 		defer context.AfterFunc(current.spoolContext, cancel)()
-		handleStream(current.sendSpool)(writer, request.WithContext(ctx))
+		handleStream(func(response *stream, _ *http.Request) error { return current.sendSpool(response, after) })(writer, request.WithContext(ctx))
 	} else if donor := f.options.FindDonor(); donor != nil {
-		query.Del("session")
-		request = request.Clone(request.Context())
-		request.URL.RawQuery = query.Encode()
-		donor.ServeHTTP(writer, request)
+		donor.serveGuarded(writer, request, handleStream(func(response *stream, request *http.Request) error {
+			commit := donor.getCommit(request)
+			if commit <= after.Sequence { // The new replica may not know yet that all of the spool is committed.
+				return nil
+			}
+			return sendFrames(response, donor.options.Log, after, commit, nil)
+		}))
 	}
 }
 
 // sendSpool relies on the donor having sent only committed frames (C4).
-func (s *source) sendSpool(response *stream, request *http.Request) error {
-	after, err := parsePosition(request.URL.Query())
-	if err != nil {
-		return err
-	}
-	err = sendFrames(response, s.spool, after, s.spool.Last().Sequence, nil)
+func (s *source) sendSpool(response *stream, after gtid.Position) error {
+	err := sendFrames(response, s.spool, after, s.spool.Last().Sequence, nil)
 	if errors.Is(err, context.Canceled) && !response.isStarted {
 		return nil
 	}

@@ -1,8 +1,11 @@
 package snapshot_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -14,8 +17,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
@@ -28,6 +34,8 @@ type regionNode struct {
 	// sessionCount counts the sessions that it has started for others.
 	sessionCount atomic.Int32
 	isDead       atomic.Bool
+	// installed is the donor of the replica that runs after the installation.
+	installed atomic.Pointer[snapshot.Donor]
 }
 
 func newRegion(t *testing.T, nodeCount int) (nodes []*regionNode) {
@@ -41,7 +49,7 @@ func newRegion(t *testing.T, nodeCount int) (nodes []*regionNode) {
 				}
 				return time.Hour
 			},
-			FindDonor: func() http.Handler { return nil },
+			FindDonor: n.installed.Load,
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			handler := n.forwarder.Route(request)
@@ -150,6 +158,77 @@ func (n *regionNode) hasSpooled(t *testing.T, donor *snapshottest.Replica) bool 
 	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil), httptest.NewRecorder()
 	n.forwarder.Route(request).ServeHTTP(recorder, request)
 	return recorder.Code == http.StatusOK
+}
+
+// forwardedSession is a receiver that is slower than its forwarder. The test makes each of its requests.
+type forwardedSession struct {
+	forwarder *snapshot.Forwarder
+	id        string
+}
+
+func (s forwardedSession) call(t *testing.T, method, path, query string) *bytes.Buffer {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	request, recorder := httptest.NewRequestWithContext(ctx, method, path+"?version=1&cluster_id=source&shard=0&follower=z"+query, nil), httptest.NewRecorder()
+	if s.forwarder.Route(request).ServeHTTP(recorder, request); recorder.Code != http.StatusOK {
+		t.Fatalf("status=%d for path=%s query=%s: %s", recorder.Code, path, query, recorder.Body)
+	}
+	return recorder.Body
+}
+
+func (s forwardedSession) requireLog(t *testing.T, after gtid.Position, expected []frame.Frame) {
+	t.Helper()
+	actual := s.call(t, http.MethodGet, "/v1/log", fmt.Sprintf("&session=%s&after=%s&hash=%x", s.id, after.GTID, after.Hash))
+	if !bytes.Equal(actual.Bytes(), slices.Concat(expected...)) {
+		t.Fatalf("the log after position=%s has size=%d, expected frame_count=%d", after, actual.Len(), len(expected))
+	}
+}
+
+func TestForwardedSessionKeepsItsLogAcrossInstallation(t *testing.T) {
+	donor, region := snapshottest.NewReplica(t, snapshot.DonorOptions{}), newRegion(t, 1)
+	node, frames := region[0], []frame.Frame{donor.Commit(1, 20)}
+	release, _ := holdFiles(t, donor, new(atomic.Bool))
+	var group errgroup.Group
+	startChain(t, &group, region, donor.URL)
+	session := forwardedSession{forwarder: node.forwarder}
+	var manifest snapshot.Manifest
+	require(t, json.NewDecoder(session.call(t, http.MethodPost, "/v1/snapshot/sessions", "")).Decode(&manifest))
+	session.id = manifest.SessionID
+	for range 4 {
+		frames = append(frames, donor.Commit(1, 20))
+	}
+	wakeup.PollUntil(t.Context(), func() bool { return node.hasSpooled(t, donor) })
+	spooled := frames[len(frames)-1].Position()
+	release()
+	require(t, group.Wait())
+
+	// The bandwidth of one byte per second would not let a paced log finish.
+	installed := snapshottest.NewReplica(t, snapshot.DonorOptions{Limiter: rate.NewLimiter(1, 1)})
+	purge := func() { require(t, installed.Log.Maintain(node.forwarder.GetRetainedSequence(installed.Log))) }
+	session.requireLog(t, spooled, nil) // No replica runs.
+	installed.Replicate(frames[0])
+	node.installed.Store(installed.Donor)
+	session.requireLog(t, spooled, nil) // The replica's commit precedes the end of the spool.
+	for _, next := range frames[1:] {
+		installed.Replicate(next)
+	}
+	for range 3 {
+		var unread []frame.Frame
+		for range 10 {
+			unread = append(unread, installed.Commit(1, 20))
+			purge()
+		}
+		session.requireLog(t, spooled, unread)
+		if purge(); installed.Log.Base()+40 < spooled.Sequence {
+			t.Errorf("base_sequence=%d, although the receiver has the log up to position=%s", installed.Log.Base(), spooled)
+		}
+		spooled = installed.Log.Last()
+	}
+	session.call(t, http.MethodDelete, "/v1/snapshot/sessions/"+session.id, "")
+	if retained := node.forwarder.GetRetainedSequence(installed.Log); retained != math.MaxUint64 {
+		t.Errorf("retained_sequence=%d without a session", retained)
+	}
 }
 
 func TestChainSurvivesDeathOfItsDonor(t *testing.T) {

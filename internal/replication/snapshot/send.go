@@ -158,11 +158,16 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 		// A spool is a live stream: a budget could keep it behind for ever.
 		bandwidth = nil
 	}
+	return sendFrames(response, d.options.Log, after, d.getCommit(request), bandwidth)
+}
+
+// getCommit returns the last sequence of the log that request may read.
+func (d *Donor) getCommit(request *http.Request) gtid.Sequence {
 	commit := max(d.options.Engine.AppliedSequence(), d.options.Commit())
 	if d.options.GetSavedCommit != nil {
 		commit = max(commit, d.options.GetSavedCommit(request))
 	}
-	return sendFrames(response, d.options.Log, after, min(commit, d.options.Log.Last().Sequence), bandwidth)
+	return min(commit, d.options.Log.Last().Sequence)
 }
 
 func parsePosition(query url.Values) (gtid.Position, error) {
