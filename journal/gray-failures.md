@@ -41,3 +41,10 @@ The voters need one, and their pre-votes prove their own links.
 - Being twice as fast is not enough for a handover after one wait. On starved [separate machines](production-run.md#release-050) the voters reported 5 to 28 ms, and a handover took 25 to 80 ms.
   One run had 48 handovers of slow primaries on four shards. The successor must now report less than 5 ms.
 - Even a quick handover was too eager at a wait of 20 ms. At 100,000/s on shared hosts, three such handovers coincided with 5,000 to 9,000 late payments each. The primary now waits for 30 ms. That step's gain was not measured.
+
+## Result
+
+One run of 20 impairments in 265 s, with the seed of the second run above, had 1,864 late payments in place of 42,174: 711 and 697 at the capped links, and 0 and 456 at 10% loss. The longest wait was 71 ms.
+Its host withheld almost no time, which flatters the comparison. The starved primary was replaced with a gap of 16 ms; whether by the new measure or for its silence is not known.
+
+What remains is the floor of this design. The frame waits 20 ms, the ping crosses the capped link in 10 to 20, and the election and first commit take 15 to 20.

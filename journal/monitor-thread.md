@@ -18,3 +18,24 @@ A node's fsync must go through the scheduler, so the monitor's timers have to be
 | Execute the program again with a slack of 1 ms, and reset it at each tick on the thread that runs the tick | Chosen. It needs no privilege, and also repairs the threads that the monitor starts. |
 
 After 3 s of load, two of a node's ten other threads still had the large slack, since they had not yet run a tick.
+The first version restarted for ever if its marker variable was set but empty, since the first of two entries counts.
+
+## The gateway
+
+A gateway makes no blocking system call, so it needs no slack: its reads and writes to nodes now bypass the scheduler, as those to clients did. Its profile also showed 8% in the check
+of every connection's timeouts each 50 ms. It now visits only those that have had a request.
+
+Each change by itself, with a generator in C that sent 20,000 payments/s over 4,000 connections. Three voters shared five cores of a busy machine with it, in alternating runs of 3 s:
+
+| design, each added to the one above | µs a payment | p99 (ms) |
+|---|---|---|
+| Before | 48, 42, 46 | 17, 20, 22 |
+| Timeouts of busy connections only | 42, 38, 40 | 20, 14, 77 |
+| System calls to nodes bypass the scheduler (kept) | 40, 35, 36 | 19, 27, 13 |
+| `GOMAXPROCS=2` | 36, 36, 37 | 30, 16, 39 |
+| `GOMAXPROCS=1` | 30, 29, 28 | 39, 28, 85 |
+
+With go-redis on a quieter machine, both changes together took it from 62, 55 and 54 µs to 44, 44 and 45, which includes its start and its clients' logins. The p99 was 11.6, 8.8 and 7.4 ms before, and 8.1, 7.6 and 7.8 after.
+
+**The target of 18 µs is missed.** What remains is the reply's `sendto` (27%), Go's scheduler (25%), reading and parsing (24%), and the node's connection (14%).
+One thread removes most of the scheduler, but worsens the p99, and would lengthen the backlog after a failover. [streaming-gateway.md](streaming-gateway.md#processor-time) has the earlier attempts to poll less often.

@@ -20,7 +20,8 @@ const (
 // an init function, which runs on the main thread: another would lose the parent-death signal.
 // If the kernel refuses, the process continues as it is.
 func RestartProcess() {
-	if path, err := os.Executable(); err == nil && os.Getenv(restartedVariable) == "" {
+	_, isRestarted := os.LookupEnv(restartedVariable)
+	if path, err := os.Executable(); err == nil && !isRestarted {
 		setThreadSlack(monitorSlack)
 		_ = syscall.Exec(path, os.Args, append(os.Environ(), restartedVariable+"=1")) // It returns only on failure.
 	}

@@ -36,3 +36,13 @@ func TestProcessRestartsOnceWithLargeSlackAndResetsItsMainThread(t *testing.T) {
 		t.Errorf("output=%q error=%v, expected %q", output, err, expected)
 	}
 }
+
+// Of two entries for one variable the first counts, so an empty one would hide the marker from every restart.
+func TestProcessWithEmptyMarkerDoesNotRestart(t *testing.T) {
+	command := exec.CommandContext(t.Context(), os.Args[0])
+	command.Env = append(os.Environ(), childVariable+"=1", restartedVariable+"=")
+	output, err := command.Output()
+	if expected := fmt.Sprintln(defaultSlack, nil); err != nil || string(output) != expected {
+		t.Errorf("output=%q error=%v, expected %q", output, err, expected)
+	}
+}
