@@ -53,3 +53,10 @@ it needs two shards to lose their last writes within the five commits of one req
 
 Writing it showed that most forced failovers of `TestLossSeeds` had been refused, since they came 1 s after the survivors' last commit. Waiting 2.5 s raised the lossy recoveries
 of the new test from 48 to 160 in 100 seeds. A count of what the seeds reach should be read against what the script intends, not only against zero.
+
+## New seeds
+
+On commit 74bdc73d, 400 seeds of each of the three tests from 500000 on, none used in development, broke no check of payments. One of `TestGroupLossSeeds` ended with a channel that had diverged through a false confirmation.
+
+Seed 500105 of `TestClusterSeeds` failed F4, a check of one shard, and is not fixed. Of three voters, one had the end of its log zeroed, and a second had forged frames and a forged seal in the same epoch.
+Those frames seemed to cover what the first had lost, so the two elected without the third, which alone still held a committed frame.
