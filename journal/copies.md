@@ -29,6 +29,22 @@ The forwarder therefore sends each 256 KiB chunk as soon as it has written it, f
 - When the head loses its donor, every link ends and forms again. The manifest lists the forwarders, so that no node follows one that it feeds.
 - A node that keeps its log may get a snapshot from an unverified donor, which only that log proves. It forwards nothing.
 
+### A chain that finished one node per round
+
+A tester (a model) ran a chain with `log_retention: 4MiB`, `catch_up_bandwidth: 3MiB` and memos of 2 KB. After donor faults the readers lagged behind the relay. 8 to 11 s after each forwarder's installation
+its child failed with "frames were purged from the log", and everything below began again: the three readers finished 15, 36 and 47 s after the relay.
+The design had assumed that a child finishes just after its forwarder. So the forwarder dropped the session's ID from a request for the log, and passed it to the new replica as an ordinary one. That was wrong in three ways:
+
+| fault | now |
+|---|---|
+| The session retained no log. | It records its receiver's position, and the node purges nothing after that. The forwarder outlives the replicas, so this holds from a replica's first purge. The bound is a donor's 4 GiB, counted from the spool's size. |
+| The log shared `catch_up_bandwidth` with the files, so it could fall behind for ever. | It is outside the budget, like any spool. |
+| A replica whose commit was still before the spool's end answered 503, which ends a transfer at the third attempt. Found by reading, not in the logs. | It sends no frames until it is past the receiver. |
+
+Keeping the spool as a second log was rejected unbuilt: it needs a second source of frames, and writes each twice. Handing the session to each new replica's donor would leave it unowned between replicas.
+`TestForwardedSessionKeepsItsLogAcrossInstallation` fails when any one of the three changes is removed. `TestSlowChainKeepsItsLogAfterTheRelaysInstallation` slows the link below the relay:
+in one run each, the old code failed with the tester's error and the new code passed. A crash of the forwarder's process still ends its session.
+
 ## Measurements
 
 `bench/repair.sh` on an idle AMD EPYC virtual machine with 32 cores, with TLS and data on tmpfs. The four experiments ran side by side on 6 to 9 cores each, three times, alternating with the build from before these changes.
