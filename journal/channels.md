@@ -1,0 +1,90 @@
+# Payments between shards: one channel for each pair of shards
+
+With 64 shards nearly every payment leaves its shard, and `TRANSFER` answered `CROSSSLOT`. The manual's recipe of two transfers through clearing accounts had 0.29 of the
+capacity, took three round trips, and after a region's loss left half payments that nothing found. The targets were 0.6 of the capacity for each core, and at most 2.2 times the median latency.
+**Both are missed: 0.52 and 2.4.** [The manual](../docs/payments-between-shards.md) has the resulting design. The author, the simulator's author and the tester were models.
+
+## An outbox, and not two-phase commit
+
+Two-phase commit locks both accounts for two commits, so a hot payee would get about 100 payments a second, and a failover of one shard would block accounts of another. It was not built.
+With an outbox only the amount is in transit. A credit is an ordinary write in a batch, and the benchmarks' Zipf payees need nothing special.
+
+## What a channel connects
+
+| | state | capacity for each core |
+|---|---|---|
+| Pairs of shards | 2 x 63 heads on each of 64 shards | 15,500 to 20,700/s |
+| Pairs of slots | up to 268 million pairs, with a hash tag for each customer | 5,600 to 5,900/s |
+
+Both ran on two shards of a busy machine, three times each, with 200,000 tags a shard. The second is the commit "Measure the heads of a channel for each pair of slots". It only adds one
+read and one write of the pair's head on each side, so it is a lower bound on the work, although it does not prefetch those reads. It never reached 40,000/s on both shards together, at which the first had cores to spare.
+Nearly every payment is the first of its pair, so it leaves two heads for ever.
+
+Its one advantage is that channels would move with their slots. For a split, heads, chunks and records therefore name both shards of their channel, and a destination
+decides no entry whose slot it does not own. What a child does with inherited unsettled entries is not built. The simplest way is to settle all entries that name the moved slots before the fork.
+
+## Where the entries live
+
+| design | bytes that a primary sends for a payment | capacity for each core, over that within a slot |
+|---|---|---|
+| Within a slot | 980 | 1 |
+| An element for each entry, with its memo; a journal batch at the settlement | 3,400 | 0.29 |
+| One record for each frame and channel, without memos; nothing at the settlement | 2,450 | 0.51 |
+
+These are single runs of 6 s on four busy cores. On an idle 32-core machine, three alternating runs of the second design gave 19,100 to 22,700 payments/s for each core, against 33,200 to 41,500 within a slot.
+Both kinds stopped at about 245 MB/s from each primary, so bytes seem to be the limit. The keys between shards are longer, because each has a customer's tag. At 40,000/s a shard, the five voters took 3.7 cores against 2.9.
+The same change replaced a scan of all waiting clients at each receipt, which took 9% of the primary's time, and its gain was not measured alone.
+
+The first design was chosen for being self-contained, on the wrong guess that a deleted element costs little. The second has three prices:
+expiry waits for the oldest unsettled chunk, a restore that ends inside a frame must cut the chunks, and a reload reads each payment's record for its memo, so it runs off the executor.
+
+Using the log itself as the outbox would cost no bytes. It was rejected because a voter that was rebuilt from a snapshot has no old log, and can become the primary.
+
+What is left is the destination's journal, 230 bytes of which 100 are the memo, and keys that are written in full three times. Without the memo a restored record could not answer a retry with `duplicate`.
+Sharing the hash tag between an entry's keys would save about 35 bytes, and was not tried.
+
+On 64 shards of three voters, 16,000 payments between 128,000 tags were read back and all replicas agreed. A second such run outlasted its check's timeout, and `cascade reconcile` then accounted for every debit of all 4,032 channels.
+Those 192 nodes shared 16 cores of a saturated machine, with medians of 0.4 to 3.7 s for either kind of payment, so **the ratios on 64 shards are not measured**. Expect them to be worse: at 40,000/s a frame has two entries for each channel, and each delivery is a transaction.
+
+## Latency
+
+The median at 40,000/s a shard was 13.8 to 14.0 ms, against 5.7 to 6.0 ms within a slot. The client gets `ok` from the receipt, before the settlement, and up to 32 deliveries are in flight.
+That leaves two commits with frames 2.3 times as large, each after a wait for its frame, and a round trip between the primaries. Sealing a frame with a delivery after a third of `frame_interval` was tried
+only on a saturated machine, where the runs varied tenfold, so it is not in the code.
+
+## Forced failovers
+
+The first design assumed that a forced failover only shortens one end of a channel. Every later fault came from that guess, or from groups. The simulator and the testers found them.
+
+| what was found | why | now |
+|---|---|---|
+| A repair restored only the legs that had reached another shard. | Local legs left no trace elsewhere. | A promised credit carries all legs of its group. |
+| One forced failover left a channel `diverged` for good, in 7 of 150 seeds. | It can also *add* writes: a deposed primary's last frames, whose entries have the numbers of its successor's. | A restore displaces them, and matches payments by key. |
+| The same on the destination, in 6 of 300 seeds: credited and refunded. | Those frames had decided an entry the other way. | A replay overrules every outcome after the last that the source had settled. |
+| A paid payment kept a final decline, in 7 of 300 seeds. | Those frames had declined it. | No decline is repeated while its channel is stopped, and a restore overrides it. |
+| A recovered destination decided a late delivery differently from its lost history. | I had judged that too rare for more than detection. | A delivery names the destination's epoch that the source has settled. |
+| A group was refunded, and then paid by the repair. | Only its release waited for stopped channels. | Its refund does too, and one restored credit decides for all legs. |
+| After a repair of each end in turn, a retry got `CONFLICT`. | The replay had no memo, and the restore copied that. | The source's journal is read with the records' memos. |
+| A retry got a credit token of the lost history. | The source learned of the replay only at its next probe. | A repair waits for that receipt. |
+
+Reversing the destination's entries, instead of displacing the source's, would have needed no new numbers. But it takes money from payees who were told of it, and the second delivery could be rejected.
+
+**A limit.** If a destination's old voters keep running after a false `--confirm-stopped`, a source can settle outcomes of both histories. It has no way to know which the operator has chosen until it hears from the new one.
+
+## Two more wrong answers
+
+A reviewer found that `ok` and a decline were given while the credit or refund was blocked, which the simulator's oracle excused. Such a payment is now `pending`, and receipts list the blocked entries.
+A tester found that a released group's records could expire, because its credits' chunk had only the sequence of the release. A chunk now has the sequence of its oldest debit.
+
+## Replies that do not depend on placement
+
+A refused `ATOMIC` first reported whichever rejection arrived first, and left the other legs' keys usable only if all payees were local. A split would have changed its replies.
+Now every debit is checked before any payee, a group waits for all answers and reports the first leg, and the local path stores the same outcomes as a refund.
+For the same reason a low balance precedes a missing payee whenever the payee is in another slot.
+
+## Smaller decisions
+
+- **A promise stores nothing.** A reservation against overflow would need a release message, and state on the destination. A promised credit that does not fit is held and retried instead, as a refund has to be anyway.
+- **Streams use the admin port.** The client port takes no certificates. Routes now carry each member's valid keys, since only a node's own shard knew them.
+  This showed that nodes with TLS had refused the certificates of all other shards, even for route queries.
+- **A channel's refusal does not stop its connection's later writes,** unlike a full disk's. Otherwise one stopped channel would restart a gateway's whole stream at each of its payments.
