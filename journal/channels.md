@@ -74,7 +74,7 @@ Reversing the destination's entries, instead of displacing the source's, would h
 ## Two more wrong answers
 
 A reviewer found that `ok` and a decline were given while the credit or refund was blocked, which the simulator's oracle excused. Such a payment is now `pending`, and receipts list the blocked entries.
-A tester found that a released group's records could expire, because its credits' chunk had only the sequence of the release. A chunk now has the sequence of its oldest debit.
+A tester found that a released group's records could expire, because its credits' chunk had only the sequence of the release. Each group now has an element under the sequence of its debits.
 
 ## Replies that do not depend on placement
 

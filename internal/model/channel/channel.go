@@ -64,6 +64,8 @@ type Outbound struct {
 	// Rejections summarizes those up to Settled, and LastRefund is the number of the last one.
 	Rejections uint64 `json:"rejection_hash,string"`
 	LastRefund uint64 `json:"last_refund"`
+	// LastBlocked is the highest number whose refund or promised credit has been blocked.
+	LastBlocked uint64 `json:"last_blocked,omitempty"`
 	// CreditedAt is a transaction of the destination that follows the settled credits.
 	CreditedAt gtid.GTID `json:"credited_at"`
 	// AgreedEpoch is the source's epoch in which a receipt last agreed with this end.
@@ -92,6 +94,8 @@ type Inbound struct {
 	// Rejections summarizes those up to Applied, and LastRejection is the number of the last one.
 	Rejections    uint64 `json:"rejection_hash,string"`
 	LastRejection uint64 `json:"last_rejection"`
+	// LastBlocked is the highest number whose credit has been blocked.
+	LastBlocked uint64 `json:"last_blocked,omitempty"`
 	// Confirmed is a number up to which the source has settled these very outcomes.
 	Confirmed uint64 `json:"confirmed"`
 	// ReplayEpoch is the destination's epoch at the last repair of this end.

@@ -49,7 +49,9 @@ type Receipt struct {
 	// Rejected lists the rejections after Header.Settled. RejectionHash is Inbound.Rejections.
 	Rejected      Rejections
 	RejectionHash uint64
-	// CreditedAt follows every credit up to Applied.
+	// Blocked lists, in ascending order, the accepted entries whose amounts their accounts cannot take yet.
+	Blocked []uint64
+	// CreditedAt follows every other credit up to Applied.
 	CreditedAt gtid.GTID
 }
 

@@ -57,7 +57,7 @@ func IsSessionOnly(writes []writeset.Write) bool {
 		if !isElement && IsReservedKey(write.Key) && write.Key[len(reservedPrefix)] == reservedOutbound {
 			continue
 		}
-		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixMoved {
+		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixGroupAge {
 			return false
 		}
 	}

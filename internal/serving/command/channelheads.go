@@ -15,9 +15,9 @@ import (
 //	channel:       source (2 bytes), destination (2 bytes)
 //	position:      number, hash, total, size
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
-//	               last refund, credit GTID, agreed epoch, journal time, displacement count, stop (text)
+//	               last refund, credit GTID, agreed epoch, journal time, displacement count, last blocked, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
-//	               last rejection, source epoch, journal time, confirmed, replay epoch
+//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked
 
 const channelIDSize = 4
 
@@ -59,7 +59,7 @@ func (e *execution) putElement(key, value []byte) {
 
 func (e *execution) putOutbound(head *channel.Outbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Settled), head.RefundedTotal, head.Rejections, head.LastRefund)
-	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal), head.DisplacementCount)
+	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal), head.DisplacementCount, head.LastBlocked)
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixOutbound, head.ID), append(value, head.Stop...))
 }
 
@@ -67,7 +67,8 @@ func decodeOutbound(id channel.ID, encoded []byte) (channel.Outbound, error) {
 	input := decoder{remaining: encoded}
 	head := channel.Outbound{
 		ID: id, Settled: input.readPosition(), RefundedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRefund: input.readUvarint(),
-		CreditedAt: input.readGTID(), AgreedEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), DisplacementCount: input.readUvarint(),
+		CreditedAt: input.readGTID(), AgreedEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()),
+		DisplacementCount: input.readUvarint(), LastBlocked: input.readUvarint(),
 	}
 	head.Stop = channel.Stop(input.remaining)
 	return head, input.err
@@ -92,7 +93,7 @@ func readSentPosition(reader Reader, head *channel.Outbound) error {
 
 func (e *execution) putInbound(head *channel.Inbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Applied),
-		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch))
+		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch), head.LastBlocked)
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixInbound, head.ID), value)
 }
 
@@ -100,7 +101,8 @@ func decodeInbound(id channel.ID, encoded []byte) (channel.Inbound, error) {
 	input := decoder{remaining: encoded}
 	head := channel.Inbound{
 		ID: id, Applied: input.readPosition(), CreditedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRejection: input.readUvarint(),
-		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), Confirmed: input.readUvarint(), ReplayEpoch: gtid.Epoch(input.readUvarint()),
+		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), Confirmed: input.readUvarint(),
+		ReplayEpoch: gtid.Epoch(input.readUvarint()), LastBlocked: input.readUvarint(),
 	}
 	return head, input.err
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -117,7 +118,7 @@ func appendCutChunk(cut []writeset.Write, record, element writeset.Write, last g
 	return append(cut, record, element), nil
 }
 
-// FindOldestUnsettled returns the sequence of the oldest transaction that may have an unsettled entry, or math.MaxInt64.
+// FindOldestUnsettled returns the sequence of the oldest transaction whose payment may be unsettled, or math.MaxInt64.
 func FindOldestUnsettled(reader Reader) (oldest gtid.Sequence, err error) {
 	oldest = math.MaxInt64
 	heads, err := listHeads(reader, prefixOutbound, decodeOutbound)
@@ -127,7 +128,16 @@ func FindOldestUnsettled(reader Reader) (oldest gtid.Sequence, err error) {
 			return false
 		})
 	}
-	return oldest, err
+	// A group's later entries are in later chunks than its debits, and a displaced entry is in none.
+	groupErr := reader.IterateElements([]byte{prefixGroupAge}, []byte{prefixGroupAge + 1}, false, func(key, _ []byte) bool {
+		oldest = min(oldest, gtid.Sequence(binary.BigEndian.Uint64(key[1:])))
+		return false
+	})
+	displacedErr := reader.IterateElements([]byte{prefixDisplaced}, []byte{prefixDisplaced + 1}, false, func(_, _ []byte) bool {
+		oldest = 1
+		return false
+	})
+	return oldest, cmp.Or(err, groupErr, displacedErr)
 }
 
 // loadEntries returns the entries after the number after with their memos, up to about maxSize bytes.

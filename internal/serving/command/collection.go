@@ -31,6 +31,9 @@ const (
 	prefixWaitingGroup byte = 0x1b
 	prefixDisplaced    byte = 0x1c
 	prefixMoved        byte = 0x1d
+	prefixBlockedRoute byte = 0x1e
+	prefixBlockedLeg   byte = 0x1f
+	prefixGroupAge     byte = 0x20
 )
 
 // The byte after a collection's id selects one of its indexes.

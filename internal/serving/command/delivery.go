@@ -82,7 +82,10 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 		case !isReplay && entry.Kind != channel.KindPromisedCredit:
 			rejection.Reason, err = e.decideEntry(entry)
 		case rejection.Reason == 0 && entry.Kind != channel.KindPromise:
-			err = e.forceAmount(entry.To, entry.Amount)
+			route := paymentRoute{head.ID, rejection.Number}
+			if err = e.forcePayment(route, entry.To, entry.Amount); e.lastBlocked == route {
+				head.LastBlocked = route.number
+			}
 		}
 		if err != nil {
 			return err
@@ -117,6 +120,9 @@ func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (re
 	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, CreditedAt: e.getLatestGTID()}
 	if head.LastRejection > header.Settled {
 		receipt.Rejected, err = readRejections(e.reader, head.ID, header.Settled, head.LastRejection)
+	}
+	if head.LastBlocked != 0 && err == nil {
+		receipt.Blocked, _, err = e.listNumbers(prefixBlockedRoute, head.ID, head.LastBlocked)
 	}
 	return receipt, err
 }

@@ -33,6 +33,8 @@ type execution struct {
 	// These undo the transaction's changes to the primary's channels.
 	savedEnds          []savedEnd
 	savedUnflushedSize int
+	// lastBlocked is the route of the last amount that forcePayment has blocked.
+	lastBlocked paymentRoute
 	// collector is set while an ATOMIC debits legs that it credits later.
 	collector                 *legCollector
 	entryBlock, journalBuffer []byte
@@ -59,7 +61,7 @@ func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
 	e.remainingMatchSteps, e.hasOversizedReply = maxMatchStepCount, false
 	e.entries, e.savedEnds, e.hasTicket = e.entries[:0], e.savedEnds[:0], false
-	if reply != nil {
+	if e.lastBlocked = (paymentRoute{}); reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}
 }

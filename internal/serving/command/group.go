@@ -16,13 +16,15 @@ import (
 // With the last answer, a rejection refunds every leg. Otherwise that releases them, and they can then only be credited. A
 // promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
 //
-//	progress: prefixGroup, group (8 bytes) -> is released, index and status of the first refused leg, then three lists of uvarints:
+//	progress: prefixGroup, group (8 bytes) -> is released, sequence of the debits, index and status of the first refused leg, then three lists of uvarints:
 //	          awaited promises and awaited credits (source, destination, number), credit tokens
 //	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
+//	age:      prefixGroupAge, sequence of the debits (8 bytes), group (8 bytes) -> nothing; it holds back expiry
 //	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel delays the refund or release
 
 type groupProgress struct {
 	isReleased        bool
+	debitedAt         uint64
 	refusal           legRefusal
 	promises, credits []paymentRoute
 	creditTokens      []gtid.Token
@@ -35,12 +37,16 @@ func newGroupKey(prefix byte, group uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, group)
 }
 
+func newGroupAgeKey(group, debitedAt uint64) []byte {
+	return binary.BigEndian.AppendUint64(newGroupKey(prefixGroupAge, debitedAt), group)
+}
+
 func (e *execution) putGroup(group uint64, progress groupProgress) {
 	value := append(e.writeBuffer[:0], 0)
 	if progress.isReleased {
 		value[0] = 1
 	}
-	value = appendUvarints(value, uint64(progress.refusal.index), uint64(progress.refusal.status))
+	value = appendUvarints(value, progress.debitedAt, uint64(progress.refusal.index), uint64(progress.refusal.status))
 	for _, routes := range [][]paymentRoute{progress.promises, progress.credits} {
 		value = appendUvarints(value, uint64(len(routes)))
 		for _, route := range routes {
@@ -59,7 +65,8 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 		return progress, false, err
 	}
 	input := decoder{remaining: encoded}
-	progress.isReleased, progress.refusal = input.readUvarint() == 1, legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
+	progress.isReleased, progress.debitedAt = input.readUvarint() == 1, input.readUvarint()
+	progress.refusal = legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
 	for _, routes := range []*[]paymentRoute{&progress.promises, &progress.credits} {
 		for count := input.readUvarint(); count > 0 && input.err == nil; count-- {
 			*routes = append(*routes, input.readRoute())
@@ -95,6 +102,8 @@ func (e *execution) holdLegs(group uint64, legs []channel.Entry, progress groupP
 		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index)), leg.Append(e.writeBuffer[:0]))
 		held.HeldTotal += uint64(leg.Amount)
 	}
+	progress.debitedAt = uint64(e.gtid.Sequence)
+	e.putElement(newGroupAgeKey(group, progress.debitedAt), nil)
 	e.putGroup(group, progress)
 	_, err := e.addHeld(held)
 	return err
@@ -173,7 +182,8 @@ func (e *execution) getGroupRoute(group uint64) paymentRoute {
 	return paymentRoute{channel.ID{Source: e.primary.Shard, Destination: e.primary.Shard}, group}
 }
 
-func (e *execution) refundGroup(group uint64, legs []heldLeg, refusal legRefusal, result *ChannelResult) (err error) {
+func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProgress, result *ChannelResult) (err error) {
+	refusal := progress.refusal
 	outcome := Outcome{Reason: channel.Reason(refusal.status)}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		status := paymentAborted
@@ -182,14 +192,19 @@ func (e *execution) refundGroup(group uint64, legs []heldLeg, refusal legRefusal
 		}
 		err = e.refundPayment(e.getGroupRoute(group), &legs[index].Entry, status)
 	}
-	e.finishGroup(group, outcome, result)
-	return cmp.Or(err, e.deleteLegs(legs))
+	return cmp.Or(err, e.deleteLegs(legs), e.finishGroup(group, progress, outcome, result))
 }
 
-func (e *execution) finishGroup(group uint64, outcome Outcome, result *ChannelResult) {
+// finishGroup reports no outcome while an amount of the group is blocked.
+func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Outcome, result *ChannelResult) error {
 	e.hasWritten = true
 	e.transaction.DeleteElement(newGroupKey(prefixGroup, group))
-	result.Finished = append(result.Finished, FinishedGroup{group, outcome})
+	e.transaction.DeleteElement(newGroupAgeKey(group, progress.debitedAt))
+	blockedCount, err := e.countBlocked(e.getGroupRoute(group))
+	if blockedCount == 0 {
+		result.Finished = append(result.Finished, FinishedGroup{group, outcome})
+	}
+	return err
 }
 
 // advanceGroup stores progress, after it has refunded or released the legs if it has every answer. It does nothing
@@ -206,7 +221,7 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 			}
 		}
 		if err == nil && progress.refusal.status != paymentOK {
-			return false, e.refundGroup(group, legs, progress.refusal, result)
+			return false, e.refundGroup(group, legs, progress, result)
 		}
 		if err != nil {
 			return false, err
@@ -216,10 +231,9 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 		}
 	}
 	if progress.isReleased && len(progress.credits) == 0 {
-		e.finishGroup(group, Outcome{CreditTokens: progress.creditTokens}, result)
-	} else {
-		e.putGroup(group, progress)
+		return false, e.finishGroup(group, progress, Outcome{CreditTokens: progress.creditTokens}, result)
 	}
+	e.putGroup(group, progress)
 	return false, nil
 }
 
@@ -237,7 +251,7 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 			progress.credits = append(progress.credits, e.appendEntry(heads[index], leg))
 		} else {
 			progress.setCreditToken(gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
-			err = cmp.Or(e.forceAmount(leg.To, leg.Amount), e.putStep(reservedCredit, e.getGroupRoute(group), leg, paymentOK))
+			err = cmp.Or(e.forcePayment(e.getGroupRoute(group), leg.To, leg.Amount), e.putStep(reservedCredit, e.getGroupRoute(group), leg, paymentOK))
 		}
 	}
 	progress.isReleased = true

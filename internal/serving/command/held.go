@@ -11,9 +11,12 @@ import (
 
 // A refund or a promised credit cannot be declined. It opens its account again if that was deleted. If the key
 // holds something else, or the balance would overflow, the amount is blocked, and tried again until it fits.
+// Its payment is pending meanwhile. Receipts list the destination's blocked credits, so that the source knows.
 //
 //	totals:  prefixHeld -> the fields of channel.Held (uvarints)
-//	blocked: prefixBlocked, sequence (8 bytes), index (4 bytes) -> amount (varint), account
+//	blocked: prefixBlocked, sequence (8 bytes), index (4 bytes) -> amount (varint), route, account
+//	count:   prefixBlockedRoute, channel, number (8 bytes) -> the blocked amounts of that route (uvarint)
+//	remote:  prefixBlockedLeg, channel, number (8 bytes) -> the group of a leg that its destination has blocked (uvarint)
 
 var heldKey = []byte{prefixHeld}
 
@@ -51,20 +54,84 @@ func (e *execution) tryAddAmount(account []byte, amount int64) (isAdded bool, er
 
 // forceAmount adds amount to account now, or as soon as it can.
 func (e *execution) forceAmount(account []byte, amount int64) error {
+	return e.forcePayment(paymentRoute{}, account, amount)
+}
+
+// forcePayment is forceAmount for the payment at route, which is pending until then.
+func (e *execution) forcePayment(route paymentRoute, account []byte, amount int64) error {
 	if isAdded, err := e.tryAddAmount(account, amount); isAdded || err != nil {
 		return err
 	}
 	held, err := e.addHeld(channel.Held{HeldTotal: uint64(amount), BlockedCount: 1})
 	key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{prefixBlocked}, uint64(e.gtid.Sequence)), uint32(held.BlockedCount))
-	e.putElement(key, append(binary.AppendVarint(nil, amount), account...))
+	e.putElement(key, append(appendRoute(binary.AppendVarint(nil, amount), route), account...))
+	e.lastBlocked = route
+	return cmp.Or(err, e.addBlockedCount(route, 1))
+}
+
+func decodeBlocked(value []byte) (amount int64, route paymentRoute, account []byte, err error) {
+	amount, size := binary.Varint(value)
+	input := decoder{remaining: value[max(size, 0):]}
+	route = input.readRoute()
+	return amount, route, input.remaining, input.err
+}
+
+func (e *execution) countBlocked(route paymentRoute) (int, error) {
+	encoded, _, err := e.reader.GetElement(appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number), nil)
+	count, _ := binary.Uvarint(encoded)
+	return int(count), err
+}
+
+func (e *execution) addBlockedCount(route paymentRoute, change int) error {
+	if route.number == 0 {
+		return nil
+	}
+	count, err := e.countBlocked(route)
+	if key := appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number); count+change > 0 {
+		e.putElement(key, appendUvarints(nil, uint64(count+change)))
+	} else {
+		e.hasWritten = true
+		e.transaction.DeleteElement(key)
+	}
+	return err
+}
+
+// listNumbers returns the numbers up to last that have an element with prefix in the channel id, and their values.
+func (e *execution) listNumbers(prefix byte, id channel.ID, last uint64) (numbers, values []uint64, err error) {
+	err = e.reader.IterateElements(appendNumberedKey(nil, prefix, id, 0), appendNumberedKey(nil, prefix, id, last+1), false, func(key, encoded []byte) bool {
+		value, _ := binary.Uvarint(encoded)
+		numbers, values = append(numbers, binary.BigEndian.Uint64(key[1+channelIDSize:])), append(values, value)
+		return true
+	})
+	return numbers, values, err
+}
+
+// blockLeg keeps the group of the promised credit at route pending, because its destination has blocked it.
+func (e *execution) blockLeg(route paymentRoute, group uint64) error {
+	e.putElement(appendNumberedKey(nil, prefixBlockedLeg, route.ID, route.number), appendUvarints(nil, group))
+	return e.addBlockedCount(e.getGroupRoute(group), 1)
+}
+
+// unblockLegs undoes blockLeg for the credits that receipt shows to be applied.
+func (e *execution) unblockLegs(head *channel.Outbound, receipt *channel.Receipt) error {
+	if head.LastBlocked == 0 {
+		return nil
+	}
+	numbers, groups, err := e.listNumbers(prefixBlockedLeg, head.ID, receipt.Applied.Number)
+	for index := 0; index < len(numbers) && err == nil; index++ {
+		if _, isBlocked := slices.BinarySearch(receipt.Blocked, numbers[index]); !isBlocked {
+			e.transaction.DeleteElement(appendNumberedKey(nil, prefixBlockedLeg, head.ID, numbers[index]))
+			head.CreditedAt, err = receipt.CreditedAt, e.addBlockedCount(e.getGroupRoute(groups[index]), -1)
+		}
+	}
 	return err
 }
 
 func listBlocked(reader Reader) (listed []channel.Blocked, err error) {
 	const maxListedCount = 100
 	err = reader.IterateElements([]byte{prefixBlocked}, []byte{prefixBlocked + 1}, false, func(_, value []byte) bool {
-		amount, size := binary.Varint(value)
-		listed = append(listed, channel.Blocked{Account: string(value[max(size, 0):]), Amount: amount})
+		amount, _, account, _ := decodeBlocked(value) // retryBlocked reports a malformed one.
+		listed = append(listed, channel.Blocked{Account: string(account), Amount: amount})
 		return len(listed) < maxListedCount
 	})
 	return listed, err
@@ -91,15 +158,15 @@ func (e *execution) listNextElements(prefix byte, cursor *[]byte) (keys, values 
 func (e *execution) retryBlocked() error {
 	keys, values, err := e.listNextElements(prefixBlocked, &e.primary.blockedCursor)
 	for index := 0; index < len(keys) && err == nil; index++ {
-		amount, size := binary.Varint(values[index])
-		if size <= 0 {
-			return errMalformedRecord
+		amount, route, account, decodeErr := decodeBlocked(values[index])
+		if decodeErr != nil {
+			return decodeErr
 		}
 		var isAdded bool
-		if isAdded, err = e.tryAddAmount(values[index][size:], amount); isAdded {
+		if isAdded, err = e.tryAddAmount(account, amount); isAdded {
 			e.transaction.DeleteElement(keys[index])
 			_, heldErr := e.addHeld(channel.Held{HeldTotal: -uint64(amount), BlockedCount: -1})
-			err = cmp.Or(err, heldErr)
+			err = cmp.Or(err, heldErr, e.addBlockedCount(route, -1))
 		}
 	}
 	return err

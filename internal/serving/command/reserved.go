@@ -71,6 +71,9 @@ func (e *execution) updateRecord(key []byte, record *paymentRecord) (err error) 
 }
 
 func (e *execution) findOutcome(key []byte, route paymentRoute) (paymentStatus, error) {
+	if count, err := e.countBlocked(route); err != nil || count > 0 {
+		return paymentSent, err
+	}
 	if route.isGroup() {
 		if _, found, err := e.readGroup(route.number); err != nil || found {
 			return paymentSent, err

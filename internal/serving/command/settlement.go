@@ -1,7 +1,9 @@
 package command
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/cascade/internal/model/channel"
 )
@@ -48,7 +50,7 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch {
 			head.CreditedAt = receipt.CreditedAt // The earlier epoch may be lost, and its credits replayed.
 		}
-		err = e.settleEntries(head, receipt, mayWriteKeys, result)
+		err = cmp.Or(e.unblockLegs(head, receipt), e.settleEntries(head, receipt, mayWriteKeys, result))
 	}
 	if *head != stored {
 		e.putOutbound(head)
@@ -156,8 +158,16 @@ func (e *execution) settleChunk(head *channel.Outbound, chunk chunkIndex, receip
 				result.NeedsMoreSteps = true
 				return nil
 			}
-			if err := e.settleEntry(head, entry, rejection, result); err != nil {
+			route := paymentRoute{head.ID, rejection.Number}
+			_, isBlocked := slices.BinarySearch(receipt.Blocked, route.number)
+			if isBlocked && entry.Kind == channel.KindPromisedCredit {
+				err = e.blockLeg(route, entry.Group)
+			}
+			if err := cmp.Or(err, e.settleEntry(head, entry, rejection, result)); err != nil {
 				return err
+			}
+			if isBlocked || e.lastBlocked == route {
+				head.LastBlocked = route.number
 			}
 		}
 		if head.Settled = head.Settled.Advance(entry, encoded); rejection.Reason != 0 {
@@ -178,7 +188,7 @@ func (e *execution) settleEntry(head *channel.Outbound, entry *channel.Entry, re
 }
 
 func (e *execution) refundPayment(route paymentRoute, entry *channel.Entry, status paymentStatus) error {
-	if err := e.forceAmount(entry.From, entry.Amount); err != nil {
+	if err := e.forcePayment(route, entry.From, entry.Amount); err != nil {
 		return err
 	}
 	return e.putStep(reservedRefund, route, entry, status)

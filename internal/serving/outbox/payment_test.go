@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
 )
 
 func TestRepliesDoNotDependOnTheShardOfThePayee(t *testing.T) {
@@ -159,8 +160,10 @@ func TestRefundWaitsForItsAccount(t *testing.T) {
 	if state.Held != (channel.Held{HeldTotal: 7, BlockedCount: 1}) || len(state.Blocked) != 1 || c.shards[0].dispatcher.GetReport().BlockedCount != 1 {
 		t.Fatalf("state=%+v, expected one blocked amount of 7", state)
 	}
+	c.expect("TRANSFER {0}p2 {0}full {1}unknown 7", "*2 pending @0")
 	c.expect("SET {0}full 1", "+OK")
 	c.run(10 * time.Second)
+	c.expect("TRANSFER {0}p2 {0}full {1}unknown 7", "-NOACCOUNT ...")
 	c.expect("GET {0}full", "8")
 	if held := c.readChannels(0).Held; held != (channel.Held{}) {
 		t.Fatalf("held=%+v after the refund", held)
@@ -194,6 +197,42 @@ func TestNoLegIsCreditedBeforeEveryPromise(t *testing.T) {
 	c.expect("SET {0}b 0", "+OK")
 	c.expect(formatAtomic("first", fourLegs...), paid)
 	c.expectBalances(85, 102, 101, 104)
+}
+
+func TestGroupIsPendingWhileACreditIsBlocked(t *testing.T) {
+	for _, tag := range []string{"{0b}", "{1}"} {
+		c := newCluster(t)
+		request := formatAtomic("legs", "TRANSFER {0}l1 {0}a "+tag+"a 1", "TRANSFER {0}l2 {0}a {2}a 2")
+		c.isLost = dropTo(2)
+		c.expect(request, "*3 pending @0 *0")
+		c.expect("SET "+tag+"a text", "+OK")
+		c.failOver(0) // Its predecessor no longer lets clients wait for shard 2.
+		c.isLost = nil
+		c.expect(request, "*3 pending @0 *0")
+		c.run(time.Minute)
+		c.expect(request, "*3 pending @0 *0")
+		c.expect("SET "+tag+"a 5", "+OK")
+		c.run(15 * time.Second)
+		c.expect(request, "*3 ok @0 ...")
+		c.expect("GET "+tag+"a", "6")
+	}
+}
+
+func TestReleasedGroupHoldsBackExpiry(t *testing.T) {
+	c := newCluster(t)
+	store := c.shards[0].store
+	c.isLost = func(delivery channel.Delivery) bool { return delivery.Previous.Number > 0 }
+	debitedAt := store.Next.Sequence
+	c.expect(formatAtomic("legs", "TRANSFER {0}l1 {0}a {1}a 1", "TRANSFER {0}l2 {0}a {0b}a 2"), "*3 pending @0 *0")
+	c.expectBalances(97, 102, 100, 100)
+	if oldest, err := command.FindOldestUnsettled(store); oldest != debitedAt || err != nil {
+		t.Fatalf("oldest=%d error=%v, expected the debit's sequence=%d", oldest, err, debitedAt)
+	}
+	c.isLost = nil
+	c.run(5 * time.Second)
+	if oldest, err := command.FindOldestUnsettled(store); oldest != math.MaxInt64 || err != nil {
+		t.Fatalf("oldest=%d error=%v after the credit", oldest, err)
+	}
 }
 
 func TestOneRejectionRefundsEveryLeg(t *testing.T) {

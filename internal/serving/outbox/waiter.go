@@ -133,6 +133,9 @@ func (s *sender) resolveWait(w wait) bool {
 	if reason != 0 && number > s.head.Settled.Number {
 		return false
 	}
+	if _, isBlocked := slices.BinarySearch(s.verified.Blocked, number); isBlocked || reason != 0 && number <= s.head.LastBlocked {
+		return false // Its amount may be blocked, which only a retry can tell.
+	}
 	w.decide(command.Outcome{Reason: reason, CreditToken: gtid.Token{Shard: s.id.Destination, GTID: s.verified.CreditedAt}})
 	return true
 }

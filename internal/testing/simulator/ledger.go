@@ -159,6 +159,19 @@ func (l *ledger) findLegInTransit() *leg {
 	return nil
 }
 
+// findBlockedPayments returns those that stay pending, because a debited amount has arrived nowhere and has no room.
+func (l *ledger) findBlockedPayments() map[*payment]bool {
+	blocked := map[*payment]bool{}
+	for _, p := range l.payers.payments {
+		for _, moved := range p.legs {
+			if m := l.getMovements(moved); len(m.debits) > len(m.credits)+len(m.refunds) && l.mayBeBlocked(p, moved, l.now, l.now) {
+				blocked[p] = true
+			}
+		}
+	}
+	return blocked
+}
+
 // mayBeBlocked reports whether the refund of moved, or a credit that cannot be rejected, would have overflowed at some time from start to end.
 func (l *ledger) mayBeBlocked(p *payment, moved *leg, start, end time.Duration) bool {
 	return l.wouldOverflow(moved.from, moved.amount, start, end) ||

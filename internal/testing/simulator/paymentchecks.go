@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -35,10 +36,15 @@ func (c *cluster) checkPayments() {
 	for _, p := range c.payers.payments {
 		c.schedule(c.drawDuration(0, 100*time.Millisecond), func() { c.payers.sendPayment(p, math.MaxInt) })
 	}
+	blocked := c.readLedger().findBlockedPayments()
 	isUnanswered := func(p *payment) bool {
-		return !slices.ContainsFunc(p.replies, func(r reply) bool { return r.sentAt >= settledAt && r.isFinal() })
+		return !blocked[p] && !slices.ContainsFunc(p.replies, func(r reply) bool { return r.sentAt >= settledAt && r.isFinal() })
 	}
-	if !c.runUntil(settlementTimeout, func() bool { return !slices.ContainsFunc(c.payers.payments, isUnanswered) }) {
+	isAnswered := func() bool { return !slices.ContainsFunc(c.payers.payments, isUnanswered) }
+	if !c.runUntil(settlementTimeout, isAnswered) {
+		maps.Copy(blocked, c.readLedger().findBlockedPayments()) // A repeated request may have been the first to execute.
+	}
+	if !isAnswered() {
 		p := c.payers.payments[slices.IndexFunc(c.payers.payments, isUnanswered)]
 		c.failf("settlement", "request=%q has no final reply within timeout=%s: %v", p.text, settlementTimeout, p.replies[max(len(p.replies)-3, 0):])
 	}
@@ -182,7 +188,8 @@ func (l *ledger) checkReply(p *payment, r reply) {
 	}
 	for _, moved := range p.legs {
 		m, isTrue := l.getMovements(moved), false
-		isBlocked := hasCommitted(m.debits) && l.mayBeBlocked(p, moved, m.debits[0].committedAt, r.answeredAt)
+		// Only a repair can block the amount of a payment that has been reported.
+		isBlocked := l.isAffectedByLoss(p) && hasCommitted(m.debits) && l.mayBeBlocked(p, moved, m.debits[0].committedAt, r.answeredAt)
 		switch words[0] {
 		case "ok", "duplicate":
 			hasCreditToken := !p.isAtomic || words[0] == "ok"
