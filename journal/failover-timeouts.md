@@ -43,3 +43,27 @@ The last row is not a fair comparison: the first three runs had a load average o
 
 - A voter that had the winner's announcement, but not yet its stream, still waited 300 ms, and the next election needed it. Announcements now state the timeout.
 - I expected the stall run's late payments to come from overlapping stalls alone. A voter that was stopped during an election ran on the pre-votes in its socket, and could not follow the winner for 200 ms.
+
+## A winner that stops too
+
+`bench/cascade.sh --experiment pauses` stops the primary, and then the next voter that logs a step of its election. The simulator already had such a test, and passed it in 70 ms. Real processes found two cases that it lacked,
+because a process stops between two of its messages, and the simulator's stopped between two steps.
+
+| the winner stops | gap (ms) | cause | fix |
+|---|---|---|---|
+| after its first vote request | 212, once | The next candidate ran in a lower epoch. It needed the one voter that had promised, and gave up only after 150 ms. | It runs again once that voter's pre-vote shows the promise. |
+| after its stream's first message | 269 and 271 | A voter took the heartbeat before the stream was its current one, so the stated timeout did not apply, and it waited 300 ms. | It takes the heartbeat afterwards. |
+
+I inferred both causes, the first from the nodes' logs and the second from the gap's length. A scenario for each fails without its fix. For the first I began by letting the candidate give up at once.
+One of its first 69 timings still took over 70 ms, since its own voters then waited for it.
+
+On an idle machine, with go-redis through a gateway at 40,000/s and TLS, three runs of 24 s each in turn, before the second fix:
+
+| | timeout of 15 ms | 12 ms |
+|---|---|---|
+| 12 pauses of the primary alone: median gap; worst (ms) | 26.2; 29.1 | 26.4; 30.2 |
+| late payments at those | 0 | 0 |
+| longest wait in each run, which has three stopped winners (ms) | **618**, 64, 278 | 70, 69, **283** |
+
+**12 ms gains nothing there**, so the timeout stays 15, and the median misses 25 by 1 ms. The wait for processors probably raises the timeout above both; I did not record it. On a machine that was half busy, 12 ms did give a median of 21 ms in place of 25.
+In the run with 618 ms no gap exceeded 67 ms, but payments stayed late for over half a second after two of the three double failures. I did not find the cause.

@@ -48,3 +48,19 @@ Eight mutants break the rule, and each fails a test.
 
 One of 1,200 further seeds failed the new check of P4. Three voters were torn, a fourth had the frame, and the fifth had a forged one under the same GTID. The shard waited, as it must, since either may be the
 committed one. The check had counted the fourth voter's copy, and now counts no log that conflicts with another.
+
+## Measurements
+
+Five voters of a dev cluster at 40,000 payments/s for 5 s, with one shared disk and links of 1 ms. Three runs of each, in turn. The cores include the emulation.
+
+| machine | variant | median (ms) | p99 (ms) | cores |
+|---|---|---|---|---|
+| idle | two fsyncs, `frame_interval: 3ms` | 5.3, 4.8, 5.1 | 12.9, 7.9, 8.9 | 2.7, 2.5, 2.5 |
+| | one fsync, 1 ms | 3.7, 3.5, 3.5 | 5.7, 5.2, 5.2 | 3.6, 3.3, 3.4 |
+| a quarter busy | two fsyncs, 3 ms | 4.9, 4.6, 6.2 | 11.7, 14.2, 14.3 | 3.0, 2.9, 2.8 |
+| | two, 2 ms | 4.3, 4.8, 5.0 | 7.0, 12.8, 15.2 | 3.4, 2.9, 3.1 |
+| | two, 1 ms | 5.0, 4.5, 4.8 | 12.4, 10.1, 9.7 | 4.2, 3.9, 3.9 |
+| | one, 3 ms | 3.9, 4.0, 4.9 | 7.2, 8.5, 15.7 | 2.9, 3.0, 2.8 |
+| | one, 1 ms | 3.1, 3.5, 4.0 | 5.2, 8.1, 16.0 | 3.6, 4.0, 3.0 |
+
+One fsync by itself gains about 1 ms, and saves no processor time that these runs can show. Only with it do [more frames](frame-cost.md) pay. Both together still miss the target of 3 ms by 0.5.
