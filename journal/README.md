@@ -82,6 +82,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [A restore of all shards to one time](restore-cut.md)
 - [The commit and the end of the log in `log/synced`](sealed-commit.md)
 - [One fsync for a commit, and why it is off by default](single-fsync.md)
+- [The wait for a frame, and what a frame costs](frame-cost.md)
 - [The epoch table](epoch-table.md)
 - [Finding a donor among silent nodes](donor-search.md)
 - [Every limit on space](space-limits.md)
