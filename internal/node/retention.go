@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
 )
 
 const (
@@ -24,7 +27,7 @@ const (
 func (r *ReplicaRuntime) runRetention(ctx context.Context) error {
 	retention := time.Duration(r.host.Cluster.Settings.PaymentRetention)
 	for retention > 0 && wakeup.Sleep(ctx, servingCheckInterval) {
-		if now := r.host.shardClock.Now().Earliest; r.executor.IsServing() && !now.IsZero() {
+		if now := r.getRetentionTime(); !now.IsZero() {
 			horizons := writeset.Horizons{Sequence: r.findSequenceHorizon(now.Add(-retention)), Time: r.findTimeHorizon(now, retention)}
 			if horizons != (writeset.Horizons{}) && r.host.confirmBackupProgress(ctx) {
 				r.executor.AdvanceHorizons(horizons, r.getArchivedSequence())
@@ -33,6 +36,24 @@ func (r *ReplicaRuntime) runRetention(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// getRetentionTime returns the time from which ages count, or zero if nothing may expire. It stands still while
+// the ends of a channel are not known to agree, so that the journal outlasts any outage that precedes a repair.
+func (r *ReplicaRuntime) getRetentionTime() time.Time {
+	now := r.host.shardClock.Now().Earliest
+	if !r.executor.IsServing() || now.IsZero() {
+		return time.Time{}
+	}
+	var state channel.State
+	err := r.engine.View(func(reader storage.Reader) (err error) {
+		state, err = command.ReadChannels(reader)
+		return err
+	})
+	if age, isKnown := r.channels.MeasureDisagreement(state); err == nil && isKnown {
+		return now.Add(-age)
+	}
+	return time.Time{}
 }
 
 // findSequenceHorizon returns 0 if no further record has expired.

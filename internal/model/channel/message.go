@@ -28,6 +28,8 @@ const MaxDeliveryCount = 256
 // Delivery offers committed entries to the destination. One without entries only asks for a Receipt.
 type Delivery struct {
 	Header
+	// IsStopped says that the source does not know the ends to agree.
+	IsStopped bool
 	// DestinationEpoch is that of the last receipt that the source has settled.
 	DestinationEpoch gtid.Epoch
 	// Previous is the position before Entries.

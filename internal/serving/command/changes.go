@@ -142,7 +142,7 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			}
 		}
 		return err
-	case reservedRefund, reservedCredit, reservedReversal:
+	case reservedRefund, reservedCredit, reservedReversal, reservedDebit:
 		value, err := decodeValue(encoded)
 		if err := cmp.Or(err, c.addPayment(key[reservedKeySize:], value)); err != nil {
 			return err
@@ -150,6 +150,8 @@ func (c *Changes) addStep(key, encoded []byte) error {
 		switch step := &c.Payments[len(c.Payments)-1]; kind {
 		case reservedRefund:
 			step.Status, step.Reason = "refunded", step.Status
+		case reservedDebit:
+			step.Status = "sent"
 		case reservedReversal:
 			step.Status, step.Reason = "reversed", step.Status
 		default:

@@ -173,12 +173,12 @@ func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRej
 	}
 	existing, err := e.readValue(entry.Key)
 	if err == nil && e.overrideDecline(route, entry, existing) {
-		return nil
+		return e.putStep(reservedDebit, route, entry, paymentOK)
 	}
 	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
 	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
 		result.Unrecorded = append(result.Unrecorded, string(entry.Key))
-		return err
+		return cmp.Or(err, e.putStep(reservedDebit, route, entry, paymentOK))
 	}
 	record := e.newPaymentRecord(paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}.append(nil, entry.Key), paymentSent)
 	record.route = route

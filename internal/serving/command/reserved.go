@@ -15,6 +15,7 @@ import (
 //	refund:        reservedPrefix, 'r', route, payment_key -> paymentRecord with the decline
 //	local credit:  reservedPrefix, 'c', route, payment_key -> paymentRecord of a leg that stayed in the shard, or of an overruled rejection
 //	reversal:      reservedPrefix, 'v', route, payment_key -> paymentRecord of an overruled credit
+//	debit:         reservedPrefix, 'd', route, payment_key -> paymentRecord of a restored debit whose key is taken or expired
 //	route:         channel, number (8 bytes)
 
 const (
@@ -26,6 +27,7 @@ const (
 	reservedRefund   = 'r'
 	reservedCredit   = 'c'
 	reservedReversal = 'v'
+	reservedDebit    = 'd'
 )
 
 // paymentRoute names the entry of a payment. For one of several legs, both shards are the source, and number is that of the group.

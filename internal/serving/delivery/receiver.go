@@ -66,7 +66,7 @@ func (s *Service) receiveDeliveries(id channel.ID, caller peerIdentity, reader *
 			return err
 		}
 		permits <- struct{}{}
-		if !s.beginStorageUse() {
+		if !s.beginDelivery(&delivery) {
 			return s.ctx.Err()
 		}
 		s.options.Clock.ObserveHybrid(time.Unix(0, delivery.Time))
@@ -80,9 +80,12 @@ func (s *Service) receiveDeliveries(id channel.ID, caller peerIdentity, reader *
 	}
 }
 
-// beginStorageUse adds a task, for which Run waits, unless the service has stopped.
-func (s *Service) beginStorageUse() (isAdded bool) {
+// beginDelivery adds a task, for which Run waits, unless the service has stopped.
+func (s *Service) beginDelivery(delivery *channel.Delivery) (isAdded bool) {
 	s.update(func() {
+		if s.term != nil && !delivery.IsStopped {
+			s.term.deliveredAt[delivery.Source] = s.getUptime()
+		}
 		if isAdded = !s.isStopped; isAdded {
 			s.tasks.Add(1)
 		}

@@ -64,6 +64,8 @@ type term struct {
 	// ledAt is when the node was last seen to lead epoch.
 	ledAt        time.Duration
 	destinations map[int]*destination
+	// deliveredAt holds when each source shard last delivered on a channel that it held to be open.
+	deliveredAt map[int]time.Duration
 }
 
 // New returns a Service that lasts until ctx ends.
@@ -123,7 +125,7 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 		return nil
 	}
 	s.endTerm()
-	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}}
+	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}, deliveredAt: map[int]time.Duration{}}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: s.options.Shard, Epoch: epoch, GetShardCount: s.getShardCount, Effects: t})
 	s.term = t
@@ -232,4 +234,32 @@ func (s *Service) GetReport() (report channel.Report) {
 		}
 	})
 	return report
+}
+
+// MeasureDisagreement returns how long ago the ends of all channels of state that have entries last agreed. It returns
+// false if this primary has not seen some agree. The other end may have lost whatever this shard has journaled since.
+func (s *Service) MeasureDisagreement(state channel.State) (age time.Duration, isKnown bool) {
+	s.update(func() {
+		now := s.getUptime()
+		isKnown = true
+		addTime := func(agreedAt time.Duration, hasAgreed bool) {
+			age, isKnown = max(age, now-agreedAt), isKnown && hasAgreed
+		}
+		for _, end := range state.Outbound {
+			if end.Sent.Number > 0 && s.term == nil {
+				isKnown = false
+			} else if end.Sent.Number > 0 {
+				addTime(s.term.dispatcher.GetAgreementTime(end.Destination))
+			}
+		}
+		for _, end := range state.Inbound {
+			if end.Applied.Number > 0 && s.term == nil {
+				isKnown = false
+			} else if end.Applied.Number > 0 {
+				deliveredAt, hasDelivered := s.term.deliveredAt[end.Source]
+				addTime(deliveredAt, hasDelivered)
+			}
+		}
+	})
+	return age, isKnown
 }

@@ -106,6 +106,12 @@ func (d *Dispatcher) IsUnconfirmed(destination int) bool {
 	return destination != d.options.Shard && d.getSender(destination).head.Stop == channel.StopUnconfirmed
 }
 
+// GetAgreementTime returns when this dispatcher last found the ends of the channel to destination to agree.
+func (d *Dispatcher) GetAgreementTime(destination int) (agreedAt time.Duration, hasAgreed bool) {
+	s := d.getSender(destination)
+	return s.agreedAt, s.hasAgreed
+}
+
 // GetReport describes what waits.
 func (d *Dispatcher) GetReport() channel.Report {
 	report := channel.Report{BlockedCount: d.blockedCount}

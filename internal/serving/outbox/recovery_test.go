@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -369,5 +370,42 @@ func TestReplayOverrulesTheDecisionsOfADeposedPrimary(t *testing.T) {
 	c.expect("TRANSFER {0}new {0}a {1}a 1", "*3 ok @0 @1")
 	if outbound, inbound := c.readEnds(1); outbound.Sent.Total-outbound.RefundedTotal != inbound.CreditedTotal {
 		t.Fatalf("outbound=%+v and inbound=%+v disagree about the credits", outbound, inbound)
+	}
+}
+
+func TestFeedShowsARestoredDebitThatHasNoRecord(t *testing.T) {
+	c := newCluster(t)
+	forceFailover := c.saveShard(0)
+	c.expect("TRANSFER {0}p {0}a {1}a 10", "*3 ok @0 @1")
+	forceFailover()
+	c.run(time.Second)
+	c.expect("SET {0}p taken", "+OK")
+	id := channel.ID{Destination: 1}
+	result := c.commitRepair(0, command.NewRestoreCall, id, c.readJournal(1, id, 0)[0])
+	var writes []writeset.Write
+	for iterator := writeset.NewIterator(c.shards[0].store.Pending()); iterator.Next(); {
+		writes = append(writes, iterator.Write)
+	}
+	var changes command.Changes
+	if err := changes.Decode(writes); err != nil || len(result.Unrecorded) != 1 || len(changes.Payments) != 1 || changes.Payments[0].Status != "sent" {
+		t.Fatalf("payments=%+v unrecorded=%q error=%v, expected one sent payment without a record", changes.Payments, result.Unrecorded, err)
+	}
+}
+
+func TestAgreementTimeStandsStillUntilTheRepair(t *testing.T) {
+	c := newCluster(t)
+	forceFailover := c.saveShard(1)
+	c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
+	c.run(time.Second)
+	forceFailover()
+	lostAt := c.now
+	c.run(time.Minute)
+	if agreedAt, hasAgreed := c.shards[0].dispatcher.GetAgreementTime(1); !hasAgreed || agreedAt > lostAt {
+		t.Fatalf("agreed_at=%v has_agreed=%t, expected a time before lost_at=%v", agreedAt, hasAgreed, lostAt)
+	}
+	c.repair(1)
+	c.run(time.Second)
+	if agreedAt, _ := c.shards[0].dispatcher.GetAgreementTime(1); agreedAt < c.now-time.Second {
+		t.Fatalf("agreed_at=%v after the repair at %v", agreedAt, c.now-time.Second)
 	}
 }

@@ -56,6 +56,9 @@ type sender struct {
 	unsettled  *channel.Receipt
 	settleAt   time.Duration
 	isSettling bool
+	// agreedAt is when a settlement last found the ends to agree, if hasAgreed.
+	agreedAt  time.Duration
+	hasAgreed bool
 	// lastLeg is the highest number known of an entry that belongs to a group.
 	lastLeg uint64
 
@@ -191,7 +194,7 @@ func (s *sender) send(maxCount int) {
 	d.lastSerial++
 	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number}), s.sentCount+count
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
-	d.options.Effects.Send(channel.Delivery{Header: header, DestinationEpoch: s.head.CreditedAt.Epoch, Previous: previous, Entries: entries})
+	d.options.Effects.Send(channel.Delivery{Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch, Previous: previous, Entries: entries})
 }
 
 func (s *sender) load() {
@@ -247,7 +250,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 }
 
 func (s *sender) settle() {
-	receipt := s.unsettled
+	receipt, startedAt := s.unsettled, s.dispatcher.now
 	s.isSettling, s.unsettled = true, nil
 	s.dispatcher.execute(command.NewSettlementCall(*receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
 		if s.isSettling = false; result == nil {
@@ -266,6 +269,8 @@ func (s *sender) settle() {
 		}
 		if head.Stop != "" {
 			s.rewind(stoppedProbeInterval)
+		} else {
+			s.agreedAt, s.hasAgreed = startedAt, true
 		}
 		s.updateHead(head)
 		s.advance()
