@@ -36,5 +36,6 @@ A client keeps a connection to every voter, but listed the voters only every 30 
 | **Send `CASCADE.ROUTE` behind each wait, and end a wait when the voters differ from that connection's last list** | No reply changes, and other clients are not woken. A node of 0.4.0 reports the change within 2 s. |
 
 Streams open their standby connections at that moment, not at their next poll, and so does a primary that will forward. The changes were not measured apart.
-Two round trips remain: the request to run, the candidate's notice to the client, the resent payment and its reply each cross the link once. [Performance](../docs/performance.md#regions) has the figures.
+Two round trips remain: the request to run, the candidate's notice to the client, the resent payment and its reply each cross the link once.
+In three alternating runs at 5,000 payments/s the gap fell from 403, 387 and 384 ms to 176, 153 and 156.
 The old primary could name its target to the clients, which would save one of them. That was not built.
