@@ -73,7 +73,7 @@ Reversing the destination's entries, instead of displacing the source's, would h
 
 ## Blocked amounts and expiry
 
-A reviewer found that `ok` and a decline were given while the credit or refund was blocked, which the simulator's oracle excused. Such a payment is now `pending`, and receipts list the blocked entries.
+A reviewer (a model) found that `ok` and a decline were given while the credit or refund was blocked, which the simulator's oracle excused. Such a payment is now `pending`, and receipts list the blocked entries.
 A tester found that a released group's records could expire, because its credits' chunk had only the sequence of the release. Each group now has an element under the sequence of its debits.
 
 The same tester found that a journal expired while its channel waited for a repair. Holding expiry only for a stopped channel would not do, because the other shard is usually down before that.

@@ -8,7 +8,7 @@ benchmark and `.ci/run` of 1e4d744f. It also read the new oracles, most new faul
 | Change | Experiment | Verdict |
 |---|---|---|
 | 4517974: the fault `moved_disk` always confirms that the old machine is stopped | With the old fault, at least 37 of 600 seeds miss P4. | **P4 is weaker, and the guarantees omitted it.** It is the price of D12, which closes a loss, so it stays, and is now a listed wait. No random seed had an unconfirmed move any more. `TestUnconfirmedMoveSeeds` has, and 1,500 seeds pass. |
-| 718ff04: the check `reply` accepts `ok`, or a decline, while the credit or refund is blocked | Without that exemption, 8 of the first 17 seeds of `TestClusterSeeds` fail. | **It hid a wrong answer.** The guarantees promised that `ok` means credited. It takes a balance near overflow, and no money is lost. The fix is to reply `pending`, and is not yet made. |
+| 718ff04: the check `reply` accepts `ok`, or a decline, while the credit or refund is blocked | Without that exemption, 8 of the first 17 seeds of `TestClusterSeeds` fail. | **It hid a wrong answer.** The guarantees promised that `ok` means credited. It takes a balance near overflow, and no money is lost. **Fixed in b6213aa:** the payment stays `pending`. Two reproductions by the reviewer no longer show it. The exemption remains only for a shard that has lost writes, and a blocked payment needs no final reply. |
 | 1bfd6c0: a full channel may hold 10,000 entries in its test, for the exact bound | It holds 4,596. | **Tightened** to 5,000. Memos no longer count towards the bound, so they are bounded only by the number of entries. |
 | 4517974: `D3-clone-counts` has a second edit | With only the first, 600 seeds pass. | Kept. A second guard now covers the acknowledgement, and has its own mutant. No scenario about clones notices the removal of the guard on pre-votes alone. |
 | 6f09817: `F7-fixed-timeout` has a second edit | Without it the mutant divides by zero and does not compile. | Kept. The edited term is zero in its test. |
@@ -25,11 +25,13 @@ benchmark and `.ci/run` of 1e4d744f. It also read the new oracles, most new faul
 | R1 (d0d9677) | A replaced primary's reply is checked against its own write | It followed a failure, but the check was wrong: that reply cannot be told from a delayed one. Another region must hold the write, however young. |
 | `reconcile` (2694656) | A seed ends early if a channel diverges after a false `--confirm-stopped` | The simulator itself must have seen replaced voters answer on that channel. At most a fifth of the seeds may end early. |
 | Ledger (4c762f6) | A repair may take a credit back | Only in a shard that has lost writes, and the leg then needs its refund. |
-| Cuts by time | Not checked after an election that follows a snapshot, or with clocks a minute apart | Both are stated in the manual, and a restore compares the channels' ends. |
+| Cuts by time | Not checked after an election that follows a snapshot, or with clocks a minute apart | Both are stated in the manual, and a restore compares the channels' ends. The first is wider than the manual's: it covers the whole seed, and equal clocks too. Narrowing it was not tried. |
 | `TestLogsOfFourNodesLeaveSpaceOnTheirFileSystem` | Waits for the purge, and allows one frame less | The test was wrong: it passed only if it measured before a purge at the same instant. The check of free space is the same. |
 | Example service | Rewritten; repeats a request after 202 or 503; no test of an overflowing refund, or of a statement's order | Its own recovery is deleted, and a payment now times out after 2 s. `TestRefundWaitsForItsAccount` has the refund. |
 | `TRANSFER` across slots; the warning of a restore; `TestRankSuccessors`; `TestOpenChecksIdentity` | Other expected values | The requirements changed, and each is still exact. |
 | Benchmark | A record may be `pending` | Only with payments between shards. The final check still demands `ok` and every balance. No limit changed. |
+
+Seed 500105 of `TestClusterSeeds` fails F4 on 74bdc73. Its trace has a forged seal, which the guarantees already excluded at 1e4d744f. The check and the fault are unchanged, so a new seed can fail the same way.
 
 `TestZoneOutageReplacesNothing` cannot show that a zone's outage does not count, since the spares are off too. `TestReplacementSeeds` and its mutant do.
 
