@@ -48,3 +48,10 @@ One run of 20 impairments in 265 s, with the seed of the second run above, had 1
 Its host withheld almost no time, which flatters the comparison. The starved primary was replaced with a gap of 16 ms; whether by the new measure or for its silence is not known.
 
 What remains is the floor of this design. The frame waits 20 ms, the ping crosses the capped link in 10 to 20, and the election and first commit take 15 to 20.
+
+Two more runs, while the host withheld about 11%, missed the target with 7,829 and 7,075 late payments. The links caused 1,060 and 1,034 of those. The rest is open:
+
+- In one, reads of 10 ms on the primary made 6,769 late. Two such reads equal the limit of 20 ms, so it stayed, with little room for any other delay.
+- In the other, a starved primary was replaced only after waits of 143 ms, and 5,782 were late. The short stalls take 100 ms or more to add up.
+
+Three stall runs of 40 s beside those were 0.25, 0.20 and 0.004% late. They were not traced, and no earlier build ran beside them, so a regression is not excluded.

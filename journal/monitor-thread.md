@@ -17,6 +17,9 @@ A node's fsync must go through the scheduler, so the monitor's timers have to be
 | `GODEBUG=schedtrace` with a huge interval, which keeps the monitor at its period of 10 ms | A blocked thread would keep its processor for up to 20 ms, and the runtime prints to the log. Not built. |
 | Execute the program again with a slack of 1 ms, and reset it at each tick on the thread that runs the tick | Chosen. It needs no privilege, and also repairs the threads that the monitor starts. |
 
+In three alternating runs of `bench/cores.sh` at 40,000/s, five voters took 2.47, 2.48 and 2.44 cores without the slack, and 2.03, 1.98 and 2.07 with it. The median was 5.6 to 6.0 ms without and 5.6 to 5.7 with it.
+The p99 was 8.9, 8.8 and 8.4 ms without, and 8.5, 8.3 and 9.7 with it. Its effect on cold reads, which block their threads, was not measured apart.
+
 After 3 s of load, two of a node's ten other threads still had the large slack, since they had not yet run a tick.
 The first version restarted for ever if its marker variable was set but empty, since the first of two entries counts.
 
