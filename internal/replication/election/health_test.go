@@ -131,3 +131,13 @@ func TestBacklogReportsTheAgeOfItsOldestItem(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a voter whose disk has just stalled would pass for a fast successor, and blame its leader for a missing frame.
+func TestSyncLagIncludesPresentSync(t *testing.T) {
+	var health Health
+	health.ObserveLog(0, 1, 0)
+	health.ObserveLog(time.Millisecond, 2, 1)
+	if lag := health.GetSyncLag(41 * time.Millisecond); lag != 40*time.Millisecond {
+		t.Errorf("GetSyncLag() = %v, expected the 40ms for which sequence=2 has waited", lag)
+	}
+}

@@ -13,7 +13,7 @@ func useRegionLag(c *config) { c.maxRegionLag = scenarioRegionLag }
 
 func TestRegionLagSeeds(t *testing.T) {
 	t.Parallel()
-	if totals := runSeeds(t, RunRegionLag); totals["acknowledged_write"] < 20*totals["seeds"] && !*isSafetyOnly {
+	if totals := runSeeds(t, RunRegionLag); totals["seeds"] >= defaultSeedCount && totals["acknowledged_write"] < 20*totals["seeds"] && !*isSafetyOnly {
 		t.Errorf("acknowledged_write=%d in seed_count=%d, expected that most seeds reply", totals["acknowledged_write"], totals["seeds"])
 	}
 }

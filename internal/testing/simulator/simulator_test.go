@@ -31,6 +31,7 @@ var (
 func TestMain(m *testing.M) {
 	// A run's live heap is tiny, so the default would collect every few milliseconds.
 	debug.SetGCPercent(1000)
+	debug.SetMemoryLimit(6 << 30) // Parallel tests add up to a heap that must not grow tenfold.
 	os.Exit(m.Run())
 }
 
