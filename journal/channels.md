@@ -70,6 +70,8 @@ The first design assumed that a forced failover only shortens one end of a chann
 Reversing the destination's entries, instead of displacing the source's, would have needed no new numbers. But it takes money from payees who were told of it, and the second delivery could be rejected.
 
 **A limit.** If a destination's old voters keep running after a false `--confirm-stopped`, a source can settle outcomes of both histories. It has no way to know which the operator has chosen until it hears from the new one.
+If the source's old voters run too, each new primary can talk to the other shard's old one. In seed 245 of `TestGroupLossSeeds`, the new source refunded a group that the old destination had rejected, and the old source released it to the new destination.
+Each new primary saw a run in which only its own shard had a forced failover, so neither could act otherwise. An exception in the simulator's count check was tried and dropped: the repair then debits the refunded group again, which is an open issue and no such limit.
 
 ## Blocked amounts and expiry
 
