@@ -55,3 +55,6 @@ Two more runs, while the host withheld about 11%, missed the target with 7,829 a
 - In the other, a starved primary was replaced only after waits of 143 ms, and 5,782 were late. The short stalls take 100 ms or more to add up.
 
 Three stall runs of 40 s beside those were 0.25, 0.20 and 0.004% late. They were not traced, and no earlier build ran beside them, so a regression is not excluded.
+
+**Did the handover for slow links harm the stall run?** No. On an idle machine, alternating with the commit before these changes (1e4d744f), runs of 25 s with overlapping stalls were 0.40, 0.53 and 0.42% late against 0.45, 0.30 and 0.68%.
+Both miss the target of 0.02%, with 29 to 41 changes of primary in a run. The cause of those late payments is not traced.
