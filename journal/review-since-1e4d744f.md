@@ -27,6 +27,7 @@ benchmark and `.ci/run` of 1e4d744f. It also read the new oracles, most new faul
 | `TestGroupLossSeeds` (5571752) | Seed 245 may end with a leg that is refunded and credited | **The product is not fixed, and the test passes only by this exemption.** It covers one seed and one symptom, in whose trace the replaced voters of two shards keep running. It is a [known issue](../docs/known-issues.md), and its expected failure fails once the symptom is gone. |
 | `TestRegionLagSeeds` (5b00e85) | Demands 20 writes for each seed only from 300 seeds on | That is the default count, and the other tests' rule for coverage. R1 is checked in every seed. |
 | `F8-present-sync` (5b00e85) | Names a new unit test, in place of a scenario | The unit test catches it, and the scenario still runs. No scenario is now required to show the rule's effect on a shard. |
+| `.ci/run` (995d633) | The race tests of the gateway run on one thread | The race detector itself crashed with several. Every test still runs under it, and `unit` runs them on many threads. It sees fewer interleavings. The crash was not reproduced for this review. |
 | Ledger (4c762f6) | A repair may take a credit back | Only in a shard that has lost writes, and the leg then needs its refund. |
 | Cuts by time | Not checked after an election that follows a snapshot, or with clocks a minute apart | Both are stated in the manual, and a restore compares the channels' ends. The first is wider than the manual's: it covers the whole seed, and equal clocks too. Narrowing it was not tried. |
 | `TestLogsOfFourNodesLeaveSpaceOnTheirFileSystem` | Waits for the purge, and allows one frame less | The test was wrong: it passed only if it measured before a purge at the same instant. The check of free space is the same. |
