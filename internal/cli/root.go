@@ -55,6 +55,7 @@ func NewRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Operate:",
 		newStatusCommand(),
+		newTopCommand(),
 		newEventsCommand(),
 		newChangesCommand(),
 		newWriteCommand(),

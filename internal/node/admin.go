@@ -39,6 +39,7 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.Handle("GET "+nodeapi.ViewPath, jsonhttp.Handle(h.serveView))
 	mux.Handle("POST "+nodeapi.ProbePath, jsonhttp.Handle(h.probePrimary))
 	mux.Handle("GET "+nodeapi.ClockPath, jsonhttp.Handle(h.serveClock))
+	mux.Handle("GET "+nodeapi.LoadPath, jsonhttp.Handle(h.serveLoad))
 	mux.HandleFunc("/v1/snapshot/", h.checkReaderFormat(h.serveDonor))
 	mux.HandleFunc("/v1/log", h.checkReaderFormat(h.serveDonor))
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, h.serveExcluded)

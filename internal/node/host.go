@@ -25,6 +25,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/slotload"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/hostmark"
 	"example.com/cascade/internal/replication/peer"
@@ -94,6 +95,7 @@ type Host struct {
 	spaceMeter  spaceMeter
 	stateWaiter fsutil.SpaceWaiter
 	diskMetrics diskMetrics
+	loadMeter   slotload.Meter
 
 	outdatedReader outdatedReader
 	// ownsIncarnation is that of protocol.Options, for the next runtime.

@@ -154,10 +154,11 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	})
 	r.channels = delivery.New(r.ctx, delivery.Options{
 		ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Executor: r.executor, Clock: h.shardClock, GetRoutes: h.routes.Load, Dial: h.Network.Dial, Logger: h.Logger,
+		LoadMeter: &h.loadMeter,
 	})
 	r.server = server.New(server.Options{
 		NodeID: h.NodeID, Shard: h.spec.Shard, Executor: r.executor, Engine: d.engine, Log: d.log, Routes: h.routes.Load, Voters: &h.voters,
-		ReportUnreachable: r.reportUnreachable, Suspensions: r.suspensions, Channels: r.channels,
+		ReportUnreachable: r.reportUnreachable, Suspensions: r.suspensions, Channels: r.channels, LoadMeter: &h.loadMeter,
 		ClusterID: h.Cluster.ID, VerifyRoutes: h.routes.RequestVerification, GetConnectivity: h.getConnectivity,
 		Users: h.Cluster.Security.Users, AnonymousRole: h.Cluster.Security.AnonymousRole,
 		MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,

@@ -3,6 +3,7 @@
 //
 //	GET  /v1/status[?shard=N]             Status
 //	GET  /v1/events[?FILTER]              EventList, oldest first; see EventFilter
+//	GET  /v1/load[?shard=N]               Load, after a measurement; see LoadPath
 //	POST /v1/operations                   Request -> Operation, without waiting
 //	GET  /v1/operations                   OperationList, the unfinished ones
 //	GET  /v1/operations/ID[?after=R]      Operation, waiting briefly for a revision after R

@@ -15,6 +15,7 @@ import (
 func (c *controller) buildHandler() http.Handler {
 	protected := http.NewServeMux()
 	protected.Handle("GET /v1/status", jsonhttp.Handle(requireCharge(c, c.handleStatus)))
+	protected.Handle("GET "+adminapi.LoadPath, jsonhttp.Handle(requireCharge(c, c.handleLoad)))
 	protected.Handle("GET /v1/events", jsonhttp.Handle(requireCharge(c, c.handleEvents)))
 	protected.Handle("GET /v1/operations", jsonhttp.Handle(requireCharge(c, c.handleOperationList)))
 	protected.Handle("POST /v1/operations", jsonhttp.Handle(c.handleSubmit))

@@ -10,16 +10,21 @@ const Count = 16384
 // Compute returns the hash slot of key: the CRC-16/XMODEM of its hash tag, or of
 // the whole key if it has none, modulo Count.
 func Compute(key []byte) int {
-	if start := bytes.IndexByte(key, '{'); start >= 0 {
-		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
-			key = key[start+1 : start+1+length]
-		}
-	}
 	var checksum uint16
-	for _, value := range key {
+	for _, value := range GetTag(key) {
 		checksum = checksum<<8 ^ crc16Table[byte(checksum>>8)^value]
 	}
 	return int(checksum % Count)
+}
+
+// GetTag returns the part of key that decides its slot.
+func GetTag(key []byte) []byte {
+	if start := bytes.IndexByte(key, '{'); start >= 0 {
+		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
+			return key[start+1 : start+1+length]
+		}
+	}
+	return key
 }
 
 var crc16Table = func() (table [256]uint16) {

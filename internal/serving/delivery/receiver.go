@@ -65,6 +65,7 @@ func (s *Service) receiveDeliveries(id channel.ID, caller peerIdentity, reader *
 		if err := cmp.Or(caller.checkVoter(s.options.GetRoutes(), id.Source), err); err != nil {
 			return err
 		}
+		s.recordLoad(delivery.Entries)
 		permits <- struct{}{}
 		if !s.beginDelivery(&delivery) {
 			return s.ctx.Err()
@@ -91,4 +92,14 @@ func (s *Service) beginDelivery(delivery *channel.Delivery) (isAdded bool) {
 		}
 	})
 	return isAdded
+}
+
+func (s *Service) recordLoad(entries channel.Entries) {
+	if s.options.LoadMeter.IsMeasuring() {
+		for entry := range entries.List() {
+			if len(entry.To) > 0 {
+				s.options.LoadMeter.RecordKeys(entry.To)
+			}
+		}
+	}
 }

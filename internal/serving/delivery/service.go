@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/slotload"
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/command"
@@ -35,6 +36,8 @@ type Options struct {
 	// Dial connects to an admin address.
 	Dial   network.DialFunc
 	Logger *slog.Logger
+	// LoadMeter may be nil.
+	LoadMeter *slotload.Meter
 }
 
 // Service is safe for concurrent use.

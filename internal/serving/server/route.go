@@ -85,6 +85,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	if call.UsesSession() {
 		call.SetAccount(r.session.user)
 	}
+	r.server.options.LoadMeter.RecordKeys(call.Keys()...)
 	r.waitForChannels(call)
 	var err error
 	switch path := r.chooseExecutionPath(call); path {

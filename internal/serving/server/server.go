@@ -27,6 +27,7 @@ import (
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/slotload"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/frontend"
@@ -76,6 +77,8 @@ type Options struct {
 	MaxStaleness time.Duration
 	// Suspensions, which may be nil, add to the age of the data.
 	Suspensions *suspension.Tracker
+	// LoadMeter may be nil.
+	LoadMeter *slotload.Meter
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Logger defaults to discarding.
