@@ -15,8 +15,8 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 )
 
+// The lengths of a measurement, and the limits of its report.
 const (
-	// DefaultDuration and MaxDuration are lengths of a measurement.
 	DefaultDuration = time.Second
 	MaxDuration     = 10 * time.Second
 	// MaxTagCount limits Report.Tags, and MaxTagSize the text of each.
