@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/bench/load"
@@ -143,7 +144,7 @@ func (c *benchCommand) run(command *cobra.Command, scenario string) error {
 		c.schedule.EchoHosts = c.listVoterHosts()
 	}
 	environment, err := load.MeasureEnvironment(c.admin.directory)
-	if err != nil {
+	if err := errors.Join(err, tracepoint.StartClient()); err != nil {
 		return err
 	}
 	benchmark, err := bench.Open(ctx, c.options)

@@ -16,6 +16,7 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/asynclog"
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/serving/gateway"
 	"example.com/cascade/internal/serving/routing"
@@ -88,7 +89,7 @@ func (c *gatewayCommand) validate() error {
 }
 
 func (c *gatewayCommand) run(command *cobra.Command) error {
-	if err := errors.Join(c.validate(), loadClientCredentials(&c.client, c.authorityFile, c.passwordFile)); err != nil {
+	if err := errors.Join(c.validate(), tracepoint.StartClient(), loadClientCredentials(&c.client, c.authorityFile, c.passwordFile)); err != nil {
 		return err
 	}
 	identity := routing.Identity{User: c.client.Username, Password: c.client.Password}

@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/tracepoint"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/node"
 	"example.com/cascade/internal/replication/hostmark"
 )
@@ -32,6 +34,11 @@ func serveNode(ctx context.Context, process serveContext, options node.Options) 
 		emulatedFS := process.emulation.NewFS(process.id)
 		emulatedFS.HandlePowerLoss(process.logger)
 		options.FS = emulatedFS
+	}
+	if spec, err := process.cluster.FindNode(process.id); err == nil && spec.Role == shard.RoleVoter { // node.Run reports the error.
+		if err := tracepoint.Start(process.id, spec.Shard); err != nil {
+			return err
+		}
 	}
 	return node.Run(ctx, options)
 }

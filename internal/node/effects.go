@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -118,6 +120,9 @@ func (e effects) Publish(progress shard.Progress, state tree.ParentState) {
 		return
 	}
 	if progress.Commit != e.runtime.progress.Commit {
+		if progress.LeaderEpoch != 0 {
+			tracepoint.RecordNow(tracepoint.Committed, e.runtime.progress.Commit, progress.Commit)
+		}
 		e.runtime.commit.Store(uint64(progress.Commit))
 		e.runtime.committed.Notify()
 	}
@@ -126,6 +131,10 @@ func (e effects) Publish(progress shard.Progress, state tree.ParentState) {
 }
 
 func (e effects) Report(event shard.Event) {
+	now := time.Now()
+	if tracepoint.Record(tracepoint.Event, e.runtime.host.spec.Shard, event.Epoch, now, string(event.Kind)); event.Duration > 0 {
+		tracepoint.Record(tracepoint.Event, e.runtime.host.spec.Shard, event.Epoch, now.Add(-event.Duration), tracepoint.PrimaryHeard)
+	}
 	e.runtime.host.events.add(event)
 	e.runtime.host.metrics.observeEvent(event)
 	e.runtime.host.Logger.Info(string(event.Kind), "epoch", event.Epoch, "detail", event.Detail)

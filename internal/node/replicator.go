@@ -1,6 +1,7 @@
 package node
 
 import (
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -29,6 +30,7 @@ func (r *ReplicaRuntime) propose(header frame.Header, first gtid.Sequence, paylo
 	err := shard.ErrNotPrimary
 	// Copying and hashing megabytes within a step would delay heartbeats.
 	if last := r.log.Last(); last.Sequence+1 == first && last.Epoch == header.Epoch {
+		tracepoint.RecordNow(tracepoint.Sealed, last.Sequence, last.Sequence+gtid.Sequence(header.Count))
 		header.Time = r.host.shardClock.ReadHybrid()
 		proposed := frame.Build(last, header, payload)
 		r.step(func(replica *protocol.Replica) { err = replica.Propose(proposed) })

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/devtools/bench/load"
 	"example.com/cascade/internal/model/gtid"
@@ -142,16 +143,17 @@ func (l *ledger) send(ctx context.Context, batch load.Batch) load.Outcome {
 	for offset := range indexes {
 		indexes[offset] = batch.First + uint64(offset)
 	}
-	return l.sendIndexes(ctx, indexes)
+	return l.sendIndexes(ctx, indexes, batch)
 }
 
-func (l *ledger) sendIndexes(ctx context.Context, indexes []uint64) (outcome load.Outcome) {
+func (l *ledger) sendIndexes(ctx context.Context, indexes []uint64, batch load.Batch) (outcome load.Outcome) {
 	payments := make([]client.Payment, len(indexes))
 	for offset, index := range indexes {
 		payments[offset] = l.buildPayment(index)
 	}
 	var digest uint64
 	var latest acknowledgement
+	sentAt := time.Now()
 	for offset, result := range l.transferBatch(ctx, payments) {
 		index := indexes[offset]
 		if payments[offset].Amount == load.DeclinedAmount && errors.Is(result.Err, client.ErrInsufficientFunds) ||
@@ -164,6 +166,11 @@ func (l *ledger) sendIndexes(ctx context.Context, indexes []uint64) (outcome loa
 			l.failedIndexes = append(l.failedIndexes, index)
 			l.mutex.Unlock()
 			continue
+		}
+		if token := result.Token; tracepoint.IsSampled(token.Sequence) && !batch.GetScheduledTime(0).IsZero() {
+			tracepoint.Record(tracepoint.Completed, token.Shard, token.Sequence, time.Now(), "")
+			tracepoint.Record(tracepoint.Scheduled, token.Shard, token.Sequence, batch.GetScheduledTime(offset), "")
+			tracepoint.Record(tracepoint.ClientSent, token.Shard, token.Sequence, sentAt, "")
 		}
 		if index%l.checkInterval == 0 {
 			digest += hashToken(index, result.Token.GTID)
@@ -204,7 +211,7 @@ func (l *ledger) settleFailures(ctx context.Context) error {
 	for indexes := range slices.Chunk(failedIndexes, keysPerRequest) {
 		if lastErr != nil {
 			l.failedIndexes = append(l.failedIndexes, indexes...)
-		} else if outcome := l.sendIndexes(ctx, indexes); outcome.Err != nil {
+		} else if outcome := l.sendIndexes(ctx, indexes, load.Batch{}); outcome.Err != nil {
 			lastErr = fmt.Errorf("settle %d unacknowledged payments: %w", len(failedIndexes), outcome.Err)
 		}
 	}

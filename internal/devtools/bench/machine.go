@@ -1,15 +1,10 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/devtools/devcluster"
@@ -37,27 +32,6 @@ func RunMachine(ctx context.Context, options Options, machineOptions devcluster.
 		<-ctx.Done()
 	}
 	return errors.Join(err, machine.Close())
-}
-
-// logProcessorUse writes, at the end of schedule, the shares of this machine's processor time that were used and that its host withheld.
-func logProcessorUse(ctx context.Context, log io.Writer, schedule Schedule) {
-	readAt := func(deadline time.Time) (procfs.Stat, error) {
-		files, err := procfs.NewDefaultFS()
-		if err != nil || !sleepUntil(ctx, deadline) {
-			return procfs.Stat{}, cmp.Or(err, ctx.Err())
-		}
-		return files.Stat()
-	}
-	first, firstErr := readAt(schedule.Start)
-	last, lastErr := readAt(schedule.Start.Add(schedule.Duration))
-	if err := cmp.Or(firstErr, lastErr); err != nil {
-		_, _ = fmt.Fprintf(log, "processor: not measured: %v\n", err)
-		return
-	}
-	before, after := first.CPUTotal, last.CPUTotal
-	percentPerSecond := 100 / schedule.Duration.Seconds() / float64(len(last.CPU))
-	idle, stolen := (after.Idle+after.Iowait-before.Idle-before.Iowait)*percentPerSecond, (after.Steal-before.Steal)*percentPerSecond
-	_, _ = fmt.Fprintf(log, "processor: %.1f%% used, %.1f%% withheld by the host\n", 100-idle-stolen, stolen)
 }
 
 func injectFaults(ctx context.Context, options Options, machine *devcluster.Machine, schedule Schedule) error {

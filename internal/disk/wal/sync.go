@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 )
@@ -171,6 +172,8 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) error {
 	l.mutex.Lock()
 	isCorrupt := l.writer.segment.isCorrupt // Maintain can purge it only once it has a successor.
 	l.mutex.Unlock()
+	after, last := frames[0].Previous().Sequence, frames[len(frames)-1].Position().Sequence
+	tracepoint.RecordNow(tracepoint.SyncStarted, after, last)
 	isOutdated := isCorrupt || l.usesSingleSync() != l.writer.segment.hasIntent()
 	isRotated := l.writer.hasFrames() && (isOutdated || !l.writer.hasCapacityFor(frames) || hasSpare && !l.writer.isPrepared)
 	if isRotated {
@@ -179,12 +182,14 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) error {
 		}
 	}
 	seekPoints, err := l.commitFrames(frames, frames[len(frames)-1].Position().GTID)
+	tracepoint.RecordNow(tracepoint.FramesSynced, after, last)
 	if err == nil && !l.writer.segment.hasIntent() {
 		err = l.writeSyncPoint()
 	}
 	if err != nil {
 		return err
 	}
+	tracepoint.RecordNow(tracepoint.SealSynced, after, last)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

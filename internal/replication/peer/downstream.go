@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
@@ -84,7 +85,8 @@ func (t *Transport) serveDownstream(ctx context.Context, cancel context.CancelFu
 		defer cancel()
 		var ack tree.Ack
 		handleAck := func(replica *protocol.Replica) { replica.HandleAck(id, ack) }
-		for ; c.readPacket(&ack) == nil; ack = (tree.Ack{}) {
+		for synced := subscription.Log.Position().Sequence; c.readPacket(&ack) == nil; ack, synced = (tree.Ack{}), max(synced, ack.Synced) {
+			tracepoint.RecordRange(tracepoint.Acknowledged, synced, ack.Synced, time.Time{}, subscription.Child.ID)
 			t.options.Step(handleAck)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/replication/protocol"
@@ -99,6 +100,9 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id tree.StreamID, s *
 		frames, err := c.readFrames(packet.FrameCount)
 		if s.meter.isInAppend = false; err != nil {
 			return err
+		}
+		if len(frames) > 0 {
+			tracepoint.RecordNow(tracepoint.FrameReceived, frames[0].Previous().Sequence, frames[len(frames)-1].Position().Sequence)
 		}
 		// With a backlog this goroutine goes on reading, so that one sync covers many append messages.
 		// So it does in a chain, where a frame would otherwise wait for an fsync at each hop.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/base/bulk"
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/serving/command"
@@ -86,6 +87,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 	group.Tickets = group.Tickets[:0]
 	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 	p.overlay.warmCache(group)
+	previous := p.last
 	for index := range group.requests {
 		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
 			return true
@@ -98,6 +100,8 @@ func (p *pipeline) executeGroup(group *Group) bool {
 		}
 	}
 	group.Stream.lastSeen = gtid.GTID{Epoch: p.epoch, Sequence: p.controlFrames.trim(p.last)}
+	tracepoint.RecordNow(tracepoint.Executed, previous, p.last)
+	tracepoint.RecordRange(tracepoint.Submitted, previous, p.last, group.submittedAt, "")
 	return true
 }
 

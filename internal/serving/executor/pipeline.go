@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -157,6 +158,7 @@ func (p *pipeline) release(progress shard.Progress) {
 	}
 	p.removeSealed(safeCount, func(sealed *batch) {
 		p.metrics.observeRelease(sealed, p.now)
+		tracepoint.RecordNow(tracepoint.Released, sealed.first-1, sealed.last)
 		p.completeCommitted(sealed, p.epoch)
 		if sealed.checksumResults != nil {
 			sealed.checksumResults <- checksumResult{id: gtid.GTID{Epoch: p.epoch, Sequence: sealed.last}}

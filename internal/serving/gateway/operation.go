@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -43,6 +44,10 @@ func newOperation() *operation {
 
 // DeliverReplies implements frontend.ReplySource.
 func (o *operation) DeliverReplies(queue *eventloop.SendQueue) {
+	if token, isSampled := routing.FindSampledToken(o.Reply); isSampled {
+		tracepoint.Record(tracepoint.GatewayReplied, token.Shard, token.Sequence, time.Now(), "")
+		tracepoint.Record(tracepoint.GatewayReceived, token.Shard, token.Sequence, o.receivedAt, "")
+	}
 	queue.Account.Add(-o.size)
 	queue.Append(o.Reply)
 }

@@ -171,6 +171,7 @@ func (q *queue) finishEach(finish func(*Request)) {
 func completeRequests(finished ...*Request) {
 	for _, request := range finished {
 		if request != nil && !request.isInternal {
+			request.traceReply()
 			request.OnComplete()
 		}
 	}
@@ -314,6 +315,9 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 			batch = q.appendRequestLocked(batch, request, now)
 		}
 		sent := q.requests[a.sentCount]
+		if sent.firstSentAt.IsZero() {
+			sent.firstSentAt = now
+		}
 		sent.sentAt, sent.fencingToken, sent.leaseEnd = now, fencingToken, a.deadline
 	}
 	q.advanceLocked()

@@ -39,6 +39,7 @@ type Request struct {
 	// pendingReplyCount counts the replies that the current attempt still owes.
 	pendingReplyCount int
 	number            requestNumber
+	firstSentAt       time.Time
 	// sentAt and fencingToken are those of the last attempt.
 	sentAt       time.Time
 	fencingToken int64

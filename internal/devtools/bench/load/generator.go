@@ -23,7 +23,11 @@ type Batch struct {
 	Worker int
 	First  uint64
 	Count  int
+	due    dueTimes
 }
+
+// GetScheduledTime returns when the operation at offset was due, or the zero time outside an open loop.
+func (b Batch) GetScheduledTime(offset int) time.Time { return b.due.getTime(offset) }
 
 // Outcome is the final result of a batch, retries included.
 type Outcome struct {
@@ -113,6 +117,7 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *Rec
 			break
 		}
 		batch := g.takeBatch(worker, due.count)
+		batch.due = due
 		group.Go(func() {
 			recorder.record(due, g.Send(ctx, batch), gaps)
 			idleWorkers <- worker
