@@ -7,6 +7,8 @@
 //	GET  /v1/checksum?sequence=N    Checksum
 //	POST /v1/adopt-store            AdoptStoreRequest -> NodeStatus
 //	POST /v1/backup                 BackupReport
+//	POST /v1/split/fork             split.Split -> split.Result
+//	POST /v1/split/abort            split.Split -> split.Result
 package nodeapi
 
 import (
@@ -78,6 +80,8 @@ type NodeStatus struct {
 	AdmittedKeys     map[string][]string          `json:"admitted_keys,omitempty"`
 	// SpareMembers are the members of that layout whose shard the cluster file does not give.
 	SpareMembers []topology.NodeSpec `json:"spare_members,omitempty"`
+	// SplitChildren lists the shards that follow this one, by the node's routes. Any of them may have forked.
+	SplitChildren []int `json:"split_children,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
 	// SignedRecoveryEpoch is the epoch of Route.SignedRecovery, with which the node fences voters of earlier histories.

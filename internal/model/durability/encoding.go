@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
 )
 
 // encodedMembership is the JSON payload of a configuration frame. It lists each
@@ -22,12 +23,15 @@ type encodedMembership struct {
 	Members [][4]string `json:"members"`
 	// Sets holds indexes into Members: the ack set, and then each previous set of electors.
 	Sets [][]uint `json:"sets"`
+	// Ownership needs format version 5.
+	Ownership *split.Ownership `json:"ownership,omitempty"`
 }
 
 // Encode returns the payload of m's frame in the shard that identity names.
 func (m Membership) Encode(identity string) []byte {
 	c, members := m.Current, m.ListMembers()
 	encoded := encodedMembership{Identity: identity, Epoch: m.Epoch, Primary: c.Primary, Rule: c.Rule, IsPrimaryOptional: c.IsPrimaryOptional, RuleSource: m.RuleSource}
+	encoded.Ownership = m.Ownership
 	for _, member := range members {
 		encoded.Members = append(encoded.Members, [4]string{member.ID, member.Incarnation, member.Zone, member.Region})
 	}
@@ -49,7 +53,7 @@ func ParseMembership(payload string) (Membership, error) {
 		return Membership{}, fmt.Errorf("parse configuration=%.64q: %w", payload, err)
 	}
 	m := Membership{Epoch: encoded.Epoch, Current: Configuration{Primary: encoded.Primary, Rule: encoded.Rule, IsPrimaryOptional: encoded.IsPrimaryOptional}}
-	m.RuleSource = encoded.RuleSource
+	m.RuleSource, m.Ownership = encoded.RuleSource, encoded.Ownership
 	for setIndex, indexes := range encoded.Sets {
 		var set Electors
 		for _, index := range indexes {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
 )
 
 // Electors is an odd number of members, so that any two quorums of them share one.
@@ -52,6 +53,8 @@ type Membership struct {
 	Previous []Electors `json:"previous,omitempty"`
 	// RuleSource is the plan from which a primary took Current.Rule. Earlier releases record none.
 	RuleSource PlanVersion `json:"-"`
+	// Ownership is nil until the log has had a split (H1).
+	Ownership *split.Ownership `json:"-"`
 }
 
 // PlanVersion identifies a plan. The revisions of different stores are unrelated.
@@ -68,12 +71,12 @@ func (m Membership) Change(epoch gtid.Epoch, next Configuration) Membership {
 	if !slices.ContainsFunc(previous, func(electors Electors) bool { return slices.Equal(electors, replaced) }) {
 		previous = append(previous, replaced)
 	}
-	return Membership{epoch, next, previous, m.RuleSource}
+	return Membership{epoch, next, previous, m.RuleSource, m.Ownership}
 }
 
 // Finalize returns the membership that follows m once its frame is committed (A6).
 func (m Membership) Finalize() Membership {
-	return Membership{Epoch: m.Epoch, Current: m.Current, RuleSource: m.RuleSource}
+	return Membership{Epoch: m.Epoch, Current: m.Current, RuleSource: m.RuleSource, Ownership: m.Ownership}
 }
 
 // IsSatisfied reports whether holders suffice to commit or to confirm (A5).

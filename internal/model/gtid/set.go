@@ -112,7 +112,8 @@ func (s Set) HasRecoveryAfter(epoch Epoch) bool {
 	previous := epoch
 	for index := range len(s.earlier) + 1 {
 		next := s.getInterval(index)
-		if next.firstEpoch > epoch && previous != 0 && isRecovery(previous, next.firstEpoch) && !skipsSharedEpochs(previous, next.firstEpoch) {
+		if next.firstEpoch > epoch && previous != 0 && isRecovery(previous, next.firstEpoch) && !skipsSharedEpochs(previous, next.firstEpoch) &&
+			!startsFork(previous, next.firstEpoch) {
 			return true
 		}
 		previous = next.end.Epoch

@@ -3,6 +3,7 @@ package shard
 import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
 )
 
 // Origin hands the authority over a shard from the store to the voters' logs.
@@ -15,6 +16,9 @@ type Origin struct {
 	StoreID string `json:"store_id"`
 	// Configuration is in force for a log without a valid configuration frame.
 	Configuration durability.Configuration `json:"configuration"`
+	// SplitID and Forks are those of the Record.
+	SplitID string       `json:"split_id,omitempty"`
+	Forks   []split.Fork `json:"forks,omitempty"`
 }
 
 // IsSame reports whether other is a copy of o.

@@ -17,6 +17,8 @@ type Features struct {
 	RequiresSignedRecovery bool
 	// HasRegionRules is true if every node knows the rule region_majority, and reports its log for max_region_lag.
 	HasRegionRules bool
+	// HasSplits is true if every node keeps the ownership of slots in its configuration frames.
+	HasSplits bool
 }
 
 // GetFeatures returns the features of a shard at version v.
@@ -24,6 +26,6 @@ func (v FormatVersion) GetFeatures() Features {
 	isVersion5 := v >= FormatVersion5
 	return Features{
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
-		HasRegionRules: isVersion5, HasSingleSync: isVersion5,
+		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasSplits: isVersion5,
 	}
 }

@@ -59,4 +59,8 @@ type Plan struct {
 	LayoutRevision int64
 	// StoreID names that store. It is empty in a plan that an earlier release has saved.
 	StoreID string
+	// SourcePeers, sorted by ID, are the nodes of the shard that this one follows until its fork, and SourcePrimary is the primary among them.
+	// A node takes both from its routes.
+	SourcePeers   []Peer `json:"-"`
+	SourcePrimary string `json:"-"`
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
 )
 
 // ErrNotPrimary reports that a request was refused, and certainly had no
@@ -40,6 +41,11 @@ type Progress struct {
 	// and of its prefix known to be committed. A frame proposed in an epoch is
 	// committed only if Commit passes it while LeaderEpoch is that epoch.
 	Last, Synced, Commit gtid.Sequence
+	// Ownership is that of the log up to Last, and CommittedOwnership that up to Commit (H3).
+	// Each pointer changes only with its contents. A child shard's are nil until its log has the fork.
+	Ownership, CommittedOwnership *split.Ownership
+	// AwaitsFork is true while the node belongs to a child shard, and its log lacks the fork.
+	AwaitsFork bool
 	// ConfirmedRound is the highest round confirmed in LeaderEpoch (C5).
 	ConfirmedRound uint64
 	// Verified is true once the log has matched a primary's history since the node started (D4).

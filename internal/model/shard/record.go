@@ -5,6 +5,7 @@ package shard
 import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
 )
 
 // Record is the store's record of who leads a shard. It changes only by
@@ -25,12 +26,16 @@ type Record struct {
 	// Origin is set once the voters decide among themselves. The rest of the
 	// record then only reports what they have decided, and may lag.
 	Origin *Origin `json:"origin,omitempty"`
+	// SplitID names the split that creates or has created this shard, if any. Every recovery keeps it (H2).
+	SplitID string `json:"split_id,omitempty"`
+	// Forks is set by a forced failover: those from or to this shard that its history must have, whichever log it starts from (H6).
+	Forks []split.Fork `json:"forks,omitempty"`
 }
 
 // SetOrigin returns the record that gives the authority to the voters' logs,
 // starting from configuration (S7).
 func (r Record) SetOrigin(configuration durability.Configuration) Record {
-	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration}, nil
+	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration, SplitID: r.SplitID, Forks: r.Forks}, nil
 	return r
 }
 

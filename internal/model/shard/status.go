@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
 )
 
 // State summarizes what a node is doing.
@@ -43,6 +44,10 @@ type Status struct {
 	HeardChildren []string `json:"heard_children,omitempty"`
 	// Membership is the one in force in a voter's log (A3). It is zero before the shard has an Origin.
 	Membership durability.Membership `json:"membership,omitzero"`
+	// Ownership is that at the end of the log. Its last fork may be uncommitted, if that follows Commit.
+	Ownership *split.Ownership `json:"ownership,omitempty"`
+	// SplitPhase is empty unless a split creates or has created the shard.
+	SplitPhase split.Phase `json:"split_phase,omitempty"`
 	// Inherited lists the earlier incarnations that the node answers for (D10).
 	Inherited []string `json:"inherited,omitempty"`
 	// ElectionTimeout is the silence after which a voter now replaces the primary (F7).

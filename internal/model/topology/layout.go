@@ -4,6 +4,7 @@ package topology
 import (
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -79,8 +80,15 @@ type Layout struct {
 	Replacements map[string]Replacement `json:"replacements,omitempty"`
 	// Withdrawn holds the spare nodes of canceled replacements, until they have erased their data.
 	Withdrawn map[string]bool `json:"withdrawn,omitempty"`
+	// Source is set while the shard is the child of an unfinished split.
+	Source *SplitSource `json:"source,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
+}
+
+// SplitSource names the shard whose nodes give their committed frames and snapshots to those of a child shard.
+type SplitSource struct {
+	Shard int `json:"shard"`
 }
 
 // AllRevoked is the value of Layout.MinIssueTimes that no certificate meets.
@@ -121,7 +129,7 @@ func (l Layout) Equal(other Layout) bool {
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
 		l.MaxRegionLag == other.MaxRegionLag && l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
-		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
+		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins) && reflect.DeepEqual(l.Source, other.Source)
 }
 
 // AddNode adds node to a result of Clone.

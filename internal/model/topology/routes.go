@@ -33,6 +33,8 @@ type ShardRoute struct {
 	Unavailable []string
 	// Admissions has the members of which some certificates are revoked, by ID.
 	Admissions map[string]network.Admission `json:",omitempty"`
+	// Source is that of the Layout.
+	Source *SplitSource `json:",omitempty"`
 }
 
 // NewRoutes returns routes with the slots split evenly over shardCount shards
