@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// MaxRangeCount bounds the ranges of one split, and MaxForkCount the forks of one log. Every configuration frame repeats them.
+	// MaxRangeCount bounds the ranges of one split, which every configuration frame repeats.
 	MaxRangeCount = 64
-	MaxForkCount  = 256
-	maxIDSize     = 64
+	// MaxForkCount bounds the forks of one log, for the same reason.
+	MaxForkCount = 256
+	maxIDSize    = 64
 )
 
 // Split is a controller's request that shard Source give Slots to the new shard Child.
