@@ -127,6 +127,7 @@ func runHost(ctx context.Context, options Options, spec config.Node, spare *spar
 	h.metrics = newMetrics(h)
 	h.diskMetrics = newDiskMetrics(h.metrics.registry, &h.diskReport)
 	h.routes = discovery.NewTable(h.Cluster.ID, spec.Shard, h.queryRoute)
+	h.routes.OnChange = h.handleRoutes
 	if err := h.openDirectory(spec.DataDirectory); err != nil {
 		return err
 	}

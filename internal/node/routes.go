@@ -61,7 +61,7 @@ func (h *Host) getConnectivity() server.Connectivity {
 
 // serveRoute also answers while the node opens its data, since old voters must learn of a forced failover then too (S3).
 func (h *Host) serveRoute(*http.Request) (nodeapi.HistoryReport, error) {
-	route := nodeapi.Route{ClusterID: h.Cluster.ID, Shard: h.spec.Shard}
+	route := nodeapi.Route{ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Splits: h.routes.ListSplits()}
 	if r := h.runtime.Load(); r != nil && r.ctx.Err() == nil {
 		progress := r.executor.Progress()
 		route.Epoch, route.Primary = progress.PrimaryEpoch, progress.Primary

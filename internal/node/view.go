@@ -127,11 +127,10 @@ func (h *Host) setRoutes(routes *topology.Routes) {
 	if h.routes.Swap(routes) == nil {
 		close(h.routesKnown)
 	}
-	if h.spec.Shard < len(routes.Shards) {
-		h.voters.Observe(routes.Shards[h.spec.Shard].Nodes)
-	}
 	h.notifyViewChange()
 }
+
+func (h *Host) handleRoutes(routes *topology.Routes) { h.voters.Observe(routes, h.spec.Shard) }
 
 func (h *Host) notifyViewChange() {
 	if r := h.runtime.Load(); r != nil {

@@ -8,10 +8,12 @@
 //	shards/N/layout         topology.Layout
 //	shards/N/signed_layout    a controller's statement of the layout, written with it
 //	shards/N/signed_recovery  a controller's statement of the last recovery, written with its record
-//	routes/cluster          the shard count
+//	routes/cluster          the shard count before the first split
 //	routes/N/primary        the published primary, written with the record
 //	routes/N/nodes          the members in S2 compression, written with the layout
 //	routes/N/unavailable    the members that cannot serve reads
+//	routes/N/source         the shard whose split creates this one, written with the layout
+//	routes/N/slots          the slots that it has received, once the split has committed
 //	boot/N/NODE             shard.BootRecord, left by format version 1
 //	watermarks/N/           shard.Watermarks, left by format version 1
 //	watermarks/N/marks      shard.StoredMarks

@@ -23,6 +23,8 @@ const (
 	primaryName        = "primary"
 	nodesName          = "nodes"
 	unavailableName    = "unavailable"
+	slotsName          = "slots"
+	sourceName         = "source"
 )
 
 // keySpace is the part of the store that belongs to one cluster.

@@ -206,5 +206,11 @@ func (s *Store) buildNodesRoute(shard int, layout topology.Layout) clientv3.Op {
 	for _, node := range layout.ListRoutedNodes() {
 		nodes = append(nodes, routedNode{node, layout.GetAdmission(node.ID)})
 	}
-	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(nodes)))))
+	sourceKey := s.formatKey(routesPrefix, shard, sourceName)
+	writeSource := clientv3.OpDelete(sourceKey)
+	if layout.Source != nil {
+		writeSource = putIfChanged(sourceKey, encode(layout.Source))
+	}
+	writeNodes := putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(nodes)))))
+	return clientv3.OpTxn(nil, []clientv3.Op{writeNodes, writeSource}, nil)
 }

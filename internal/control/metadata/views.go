@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -46,28 +47,24 @@ func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onC
 			if err := decode(changes.entries[index], &cluster); err != nil {
 				return err
 			}
-			s.shardCount.Store(int32(cluster.ShardCount))
-			next = topology.NewRoutes(cluster.ShardCount)
 			// While a lost store is rebuilt, the shards that it does not have
 			// yet still serve, on their last known routes.
-			if len(next.Shards) == len(current.Shards) {
-				copy(next.Shards, current.Shards)
+			if next.InitialShardCount != cluster.ShardCount {
+				next = topology.NewRoutes(cluster.ShardCount)
 			}
 			for shard := range next.Shards {
 				next.Shards[shard].Unavailable = nil // Its key may have been deleted.
 			}
 		}
 		for _, entry := range changes.entries {
-			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < len(next.Shards) {
+			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < hashslot.Count && next.Slots != nil {
 				// Voters write their shard's route, and one of them must not stop the routes of the others.
-				route := next.Shards[shard]
-				if err := updateRoute(&route, name, entry); err != nil {
+				if err := updateRoutes(next, shard, name, entry); err != nil {
 					s.logger.Warn("ignoring an invalid route", "shard", shard, "error", err)
-				} else {
-					next.Shards[shard] = route
 				}
 			}
 		}
+		s.shardCount.Store(int32(len(next.Shards)))
 		if current = next; len(current.Shards) > 0 {
 			onChange(current)
 		}
@@ -79,6 +76,24 @@ func (s *Store) isClusterRecord(entry *mvccpb.KeyValue) bool {
 	return string(entry.Key) == s.prefix+clusterKey
 }
 
+// updateRoutes applies the key of shard that has name to routes, which is a clone.
+func updateRoutes(routes *topology.Routes, shard int, name string, entry *mvccpb.KeyValue) error {
+	if name == slotsName {
+		var received hashslot.Ranges
+		err := cmp.Or(decode(entry, &received), received.Validate())
+		if err == nil {
+			routes.MergeSlots(routes.Slots.Assign(shard, received))
+		}
+		return err
+	}
+	route := *routes.AddShard(shard)
+	err := updateRoute(&route, name, entry)
+	if err == nil {
+		routes.Shards[shard] = route
+	}
+	return err
+}
+
 // updateRoute sets the part of r that is stored under name.
 func updateRoute(r *topology.ShardRoute, name string, entry *mvccpb.KeyValue) (err error) {
 	switch name {
@@ -88,8 +103,9 @@ func updateRoute(r *topology.ShardRoute, name string, entry *mvccpb.KeyValue) (e
 		r.SetPrimary(route.Epoch, route.Primary)
 	case nodesName:
 		var nodes []routedNode
-		if entry.Value, err = s2.Decode(nil, entry.Value); err == nil {
-			err = decode(entry, &nodes)
+		if len(entry.Value) > 0 { // A canceled split deletes the key.
+			entry.Value, err = s2.Decode(nil, entry.Value)
+			err = cmp.Or(err, decode(entry, &nodes))
 		}
 		r.Nodes, r.Admissions = nil, nil // Earlier routes share the old ones.
 		for _, node := range nodes {
@@ -103,6 +119,9 @@ func updateRoute(r *topology.ShardRoute, name string, entry *mvccpb.KeyValue) (e
 	case unavailableName:
 		r.Unavailable = nil
 		err = decode(entry, &r.Unavailable)
+	case sourceName:
+		r.Source = nil
+		err = decode(entry, &r.Source)
 	}
 	return err
 }

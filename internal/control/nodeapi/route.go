@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/replication/lineage"
 )
 
@@ -20,6 +21,8 @@ type Route struct {
 	Primary   string     `json:"primary"`
 	// IsCurrent is true if the node is a working primary or hears from one.
 	IsCurrent bool `json:"is_current"`
+	// Splits holds the slots that each child has received in a split of this shard, or in the one that created it.
+	Splits map[int]hashslot.Ranges `json:"splits,omitempty"`
 }
 
 // HistoryReport is the whole reply at RoutePath. It tells the members of a shard, and removed ones, of forced failovers.

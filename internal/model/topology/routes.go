@@ -1,8 +1,8 @@
 package topology
 
 import (
+	"cmp"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -14,10 +14,12 @@ import (
 
 // Routes says which nodes serve each slot. It must not be changed.
 type Routes struct {
-	// Shards is indexed by shard.
+	// Shards is indexed by shard, and covers every owner in Slots. The child of an unfinished split has no slots.
 	Shards []ShardRoute
 	// Slots is nil if there are no Shards.
 	Slots *hashslot.Map
+	// InitialShardCount is the number of shards before the first split.
+	InitialShardCount int
 }
 
 // ShardRoute says which nodes serve one shard.
@@ -40,14 +42,32 @@ type ShardRoute struct {
 // NewRoutes returns routes with the slots split evenly over shardCount shards
 // that have no members yet.
 func NewRoutes(shardCount int) *Routes {
-	return &Routes{make([]ShardRoute, shardCount), hashslot.NewEvenMap(shardCount)}
+	return &Routes{make([]ShardRoute, shardCount), hashslot.NewEvenMap(shardCount), shardCount}
 }
 
 // Clone returns a copy whose elements of Shards may be replaced.
-func (r *Routes) Clone() *Routes { return &Routes{slices.Clone(r.Shards), r.Slots} }
+func (r *Routes) Clone() *Routes {
+	return &Routes{slices.Clone(r.Shards), r.Slots, r.InitialShardCount}
+}
 
-// storedRoutes is the form of Routes in a node's cache file, which has one range of slots for each shard.
-type storedRoutes struct{ Shards []storedShardRoute }
+// AddShard extends the Shards of a clone, if necessary, and returns the element of shard.
+func (r *Routes) AddShard(shard int) *ShardRoute {
+	r.Shards = append(r.Shards, make([]ShardRoute, max(0, shard+1-len(r.Shards)))...)
+	return &r.Shards[shard]
+}
+
+// MergeSlots adds the splits of slots to a clone.
+func (r *Routes) MergeSlots(slots *hashslot.Map) {
+	r.Slots = r.Slots.Merge(slots)
+	r.AddShard(r.Slots.ShardCount() - 1)
+}
+
+// storedRoutes is the form of Routes in a node's cache file. Until the first split it is that of release 0.4.0.
+type storedRoutes struct {
+	Shards            []storedShardRoute
+	Slots             *hashslot.Map `json:",omitempty"`
+	InitialShardCount int           `json:",omitempty"`
+}
 
 type storedShardRoute struct {
 	FirstSlot, LastSlot int
@@ -57,12 +77,15 @@ type storedShardRoute struct {
 // MarshalJSON implements json.Marshaler.
 func (r *Routes) MarshalJSON() ([]byte, error) {
 	var stored storedRoutes
+	if len(r.Shards) > r.InitialShardCount {
+		stored.Slots, stored.InitialShardCount = r.Slots, r.InitialShardCount
+	}
 	for shard, route := range r.Shards {
-		ranges := r.Slots.ListRanges(shard)
-		if len(ranges) != 1 {
-			return nil, fmt.Errorf("shard=%d has slot ranges=%v, and the stored form holds exactly one", shard, ranges)
+		var slots hashslot.Range
+		if stored.Slots == nil {
+			slots = r.Slots.ListRanges(shard)[0]
 		}
-		stored.Shards = append(stored.Shards, storedShardRoute{ranges[0].First, ranges[0].Last, route})
+		stored.Shards = append(stored.Shards, storedShardRoute{slots.First, slots.Last, route})
 	}
 	return json.Marshal(stored)
 }
@@ -73,10 +96,11 @@ func (r *Routes) UnmarshalJSON(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &stored); err != nil || len(stored.Shards) == 0 {
 		return err
 	}
-	*r = *NewRoutes(len(stored.Shards))
+	*r = *NewRoutes(cmp.Or(stored.InitialShardCount, len(stored.Shards)))
 	for shard, route := range stored.Shards {
-		r.Shards[shard] = route.ShardRoute
+		*r.AddShard(shard) = route.ShardRoute
 	}
+	r.MergeSlots(stored.Slots)
 	return nil
 }
 
@@ -97,6 +121,11 @@ func (r ShardRoute) FindNode(id string) (NodeSpec, bool) {
 		return NodeSpec{}, false
 	}
 	return r.Nodes[index], true
+}
+
+// ListVoters returns the members that can become the primary.
+func (r ShardRoute) ListVoters() []NodeSpec {
+	return slices.DeleteFunc(slices.Clone(r.Nodes), func(node NodeSpec) bool { return node.Role != shard.RoleVoter })
 }
 
 // AcceptsVoter reports whether certificate, which has the name id, is a valid one of a voter.

@@ -8,8 +8,9 @@ package discovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"slices"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,8 @@ import (
 	"example.com/cascade/internal/base/hedge"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -37,12 +39,16 @@ type Table struct {
 	clusterID string
 	ownShard  int
 	query     QueryFunc
-	requests  wakeup.Signal
-	merged    atomic.Pointer[topology.Routes]
+	// OnChange, unless nil, is called after each change of Load. It must not block or call a method other than Load.
+	OnChange func(*topology.Routes)
+	requests wakeup.Signal
+	merged   atomic.Pointer[topology.Routes]
 
 	mutex  sync.Mutex
 	stored *topology.Routes
 	shards map[int]*remoteShard
+	// splits holds the ranges of the forks in the node's own log, by child.
+	splits map[int]hashslot.Ranges
 }
 
 type remoteShard struct {
@@ -56,7 +62,7 @@ type remoteShard struct {
 
 // NewTable returns the Table of a node in ownShard, which it never queries.
 func NewTable(clusterID string, ownShard int, query QueryFunc) *Table {
-	return &Table{clusterID: clusterID, ownShard: ownShard, query: query, requests: wakeup.New(), shards: map[int]*remoteShard{}}
+	return &Table{clusterID: clusterID, ownShard: ownShard, query: query, requests: wakeup.New(), shards: map[int]*remoteShard{}, splits: map[int]hashslot.Ranges{}}
 }
 
 // Load returns the newest routes known, or nil before the first Swap.
@@ -71,14 +77,69 @@ func (t *Table) Swap(stored *topology.Routes) (previous *topology.Routes) {
 	return previous
 }
 
+// ObserveForks takes the forks that the node's own log has committed. Load reflects them on return.
+func (t *Table) ObserveForks(forks []split.Fork) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	knownCount := len(t.splits)
+	for _, fork := range forks {
+		t.splits[fork.Child] = fork.Slots
+	}
+	if len(t.splits) > knownCount {
+		t.mergeLocked()
+	}
+}
+
+// ListSplits returns the slots that each child of ObserveForks has received.
+func (t *Table) ListSplits() map[int]hashslot.Ranges {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.splits)
+}
+
 func (t *Table) mergeLocked() {
+	if t.stored == nil {
+		return
+	}
 	merged := t.stored.Clone()
+	if previous := t.Load(); previous != nil && previous.InitialShardCount == merged.InitialShardCount {
+		merged.Slots = previous.Slots
+		merged.MergeSlots(t.stored.Slots)
+	}
+	for child, ranges := range t.splits {
+		merged.MergeSlots(merged.Slots.Assign(child, ranges))
+	}
 	for index := range merged.Shards {
-		if remote := t.shards[index]; remote != nil && remote.route.Epoch > merged.Shards[index].Epoch {
-			merged.Shards[index].SetPrimary(remote.route.Epoch, remote.route.Primary)
+		if remote := t.shards[index]; remote != nil {
+			applyAnswer(merged, remote.route)
 		}
 	}
-	t.merged.Store(merged)
+	// Until a child publishes its primary, a voter holds its clients' requests or redirects them.
+	for index := merged.InitialShardCount; index < len(merged.Shards); index++ {
+		if route := &merged.Shards[index]; route.Primary == "" && len(merged.Slots.ListRanges(index)) > 0 {
+			if voters := route.ListVoters(); len(voters) > 0 {
+				route.Primary = voters[0].ID
+			}
+		}
+	}
+	if t.merged.Store(merged); t.OnChange != nil {
+		t.OnChange(merged)
+	}
+}
+
+// applyAnswer lets a shard name its primary, and give its own slots to a child that the store has announced.
+func applyAnswer(routes *topology.Routes, answer nodeapi.Route) {
+	if route := &routes.Shards[answer.Shard]; answer.Epoch > route.Epoch {
+		route.SetPrimary(answer.Epoch, answer.Primary)
+	}
+	for child, ranges := range answer.Splits {
+		if child <= answer.Shard || child >= len(routes.Shards) || routes.Shards[child].Source == nil || routes.Shards[child].Source.Shard != answer.Shard || ranges.Validate() != nil {
+			continue
+		}
+		if assigned := routes.Slots.Assign(child, ranges); assigned != routes.Slots && len(ranges.Subtract(routes.Slots.ListRanges(answer.Shard))) == 0 {
+			routes.Slots = assigned
+		}
+	}
 }
 
 // RequestVerification makes Run query every other shard once more. It never blocks.
@@ -94,7 +155,7 @@ func (t *Table) ReachesOtherShard() bool {
 			failedCount++
 		}
 	}
-	return t.stored != nil && failedCount < len(t.stored.Shards)-1
+	return t.stored != nil && failedCount < len(t.Load().Slots.ListShards())-1
 }
 
 // Run serves the requests for verification until ctx ends.
@@ -108,8 +169,11 @@ func (t *Table) Run(ctx context.Context) {
 		case <-t.requests:
 		}
 		for index, routes := 0, t.Load(); routes != nil && index < len(routes.Shards); index++ {
+			if len(routes.Slots.ListRanges(index)) == 0 {
+				continue
+			}
 			if remote := t.getShard(index); index != t.ownShard && remote.isQuerying.CompareAndSwap(false, true) {
-				queries.Go(func() { t.verifyShard(ctx, index, remote, routes.Shards[index].Nodes) })
+				queries.Go(func() { t.verifyShard(ctx, index, remote, routes.Shards[index].ListVoters()) })
 			}
 			wakeup.Sleep(ctx, queryInterval)
 		}
@@ -126,11 +190,10 @@ func (t *Table) getShard(index int) *remoteShard {
 	return t.shards[index]
 }
 
-func (t *Table) verifyShard(ctx context.Context, index int, remote *remoteShard, members []topology.NodeSpec) {
+func (t *Table) verifyShard(ctx context.Context, index int, remote *remoteShard, voters []topology.NodeSpec) {
 	defer remote.isQuerying.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	voters := slices.DeleteFunc(slices.Clone(members), func(node topology.NodeSpec) bool { return node.Role != shard.RoleVoter })
 	policy := hedge.Policy{TargetCount: len(voters), MaxAttempts: len(voters), Preferred: &remote.preferredVoter, Delay: hedgeDelay}
 	route, err := hedge.Do(ctx, policy, func(ctx context.Context, voterIndex int) (nodeapi.Route, error) {
 		route, err := t.query(ctx, voters[voterIndex].AdminAddress)
@@ -142,7 +205,7 @@ func (t *Table) verifyShard(ctx context.Context, index int, remote *remoteShard,
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if remote.hasFailed = err != nil; err == nil && route != remote.route {
+	if remote.hasFailed = err != nil; err == nil && !reflect.DeepEqual(route, remote.route) {
 		remote.route = route
 		t.mergeLocked()
 	}

@@ -124,16 +124,16 @@ func TestWaitPrimary(t *testing.T) {
 func TestWaitPrimaryEndsOnceWhenListedVotersChange(t *testing.T) {
 	voters := new(VoterWatch)
 	runServer(t, Options{Voters: voters}, func(f *fixture) {
-		nodes := f.routes.Load().Shards[1].Nodes
-		voters.Observe(nodes)
+		routes := f.routes.Load()
+		voters.Observe(routes, 1)
 		lister, other := f.connect(), f.connect()
 		lister.send("CASCADE.ROUTE 1").expectReplies("[2 1 self:6379 [[far:6379 reader remote] [other:6379 voter home] [self:6379 voter home]]]")
 		other.send("CASCADE.WAITPRIMARY 1 60000")
 		lister.send("CASCADE.WAITPRIMARY 1 60000")
-		voters.Observe(nodes)
+		voters.Observe(routes, 1)
 		lister.expectNoReply()
 
-		voters.Observe(nil)
+		voters.Observe(topology.NewRoutes(2), 1)
 		synctest.Wait()
 		start := time.Now()
 		if lister.expectReplies("[1 1 self:6379]"); time.Since(start) > 0 {

@@ -5,35 +5,42 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
 
-// VoterWatch reports changes of a shard's voters, so that clients connect to a new one before it can become the primary.
+// VoterWatch reports changes of a shard's voters, so that clients connect to a new one before it can become the primary,
+// and of its slots, so that they learn of a split when the voters do.
 // The zero value is ready, and it is safe for concurrent use.
 type VoterWatch struct {
 	mutex     sync.Mutex
 	addresses []string
+	ranges    hashslot.Ranges
 	// unchanged is nil until it is requested. The next change cancels it.
 	unchanged context.Context
 	cancel    context.CancelFunc
 }
 
-// Observe takes the shard's nodes, after Options.Routes has begun to return them.
-func (w *VoterWatch) Observe(nodes []topology.NodeSpec) {
+// Observe takes the routes of a node in ownShard, after Options.Routes has begun to return them.
+func (w *VoterWatch) Observe(routes *topology.Routes, ownShard int) {
+	if ownShard >= len(routes.Shards) {
+		return
+	}
 	var addresses []string
-	for _, node := range nodes {
+	ranges := routes.Slots.ListRanges(ownShard)
+	for _, node := range routes.Shards[ownShard].Nodes {
 		if node.Role == shard.RoleVoter && !node.Drained {
 			addresses = append(addresses, node.ClientAddress)
 		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.unchanged != nil && !slices.Equal(addresses, w.addresses) {
+	if w.unchanged != nil && (!slices.Equal(addresses, w.addresses) || !slices.Equal(ranges, w.ranges)) {
 		w.cancel()
 		w.unchanged = nil
 	}
-	w.addresses = addresses
+	w.addresses, w.ranges = addresses, ranges
 }
 
 // getContext returns a context that the next change cancels. Call it before Options.Routes, or a change may be missed.
