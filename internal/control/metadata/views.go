@@ -49,7 +49,7 @@ func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onC
 			}
 			// While a lost store is rebuilt, the shards that it does not have
 			// yet still serve, on their last known routes.
-			if next.InitialShardCount != cluster.ShardCount {
+			if next.Slots == nil || next.Slots.InitialShardCount != cluster.ShardCount {
 				next = topology.NewRoutes(cluster.ShardCount)
 			}
 			for shard := range next.Shards {
@@ -81,7 +81,7 @@ func updateRoutes(routes *topology.Routes, shard int, name string, entry *mvccpb
 	if name == slotsName {
 		var received hashslot.Ranges
 		err := cmp.Or(decode(entry, &received), received.Validate())
-		if err == nil {
+		if err == nil && shard >= routes.Slots.InitialShardCount {
 			routes.MergeSlots(routes.Slots.Assign(shard, received))
 		}
 		return err

@@ -39,7 +39,7 @@ func TestEvenMapGivesEachShardOneRange(t *testing.T) {
 }
 
 func TestMapListsSeveralRangesOfOneShard(t *testing.T) {
-	slots := NewMap(2, func(slot int) int { return slot / 6000 % 2 })
+	slots := NewEvenMap(1).Assign(1, Ranges{{6000, 11999}})
 	if actual, expected := slots.ListRanges(0), []Range{{0, 5999}, {12000, Count - 1}}; !slices.Equal(actual, expected) {
 		t.Errorf("ranges=%v; expected %v", actual, expected)
 	}

@@ -1,8 +1,10 @@
 package hashslot
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -14,53 +16,80 @@ type Map struct {
 	owners [Count]uint16
 	// ranges is indexed by shard.
 	ranges []Ranges
+	definition
 }
 
-// NewMap returns the map in which getOwner gives each slot's shard. It has at least shardCount shards.
-func NewMap(shardCount int, getOwner func(slot int) int) *Map {
-	m := &Map{ranges: make([]Ranges, shardCount)}
+// definition is the JSON form of a Map.
+type definition struct {
+	// InitialShardCount is the number of shards before the first split.
+	InitialShardCount int `json:"initial_shard_count"`
+	// Splits holds the slots that each child has received. It must not be changed.
+	Splits map[int]Ranges `json:"splits,omitempty"`
+}
+
+func (d definition) buildMap() *Map {
+	m := &Map{ranges: make([]Ranges, d.InitialShardCount), definition: d}
 	for slot := range Count {
-		owner := getOwner(slot)
-		if owner >= len(m.ranges) {
-			m.ranges = append(m.ranges, make([]Ranges, owner+1-len(m.ranges))...)
+		m.owners[slot] = uint16(d.getInitialOwner(slot))
+	}
+	for _, child := range slices.Sorted(maps.Keys(d.Splits)) {
+		m.ranges = append(m.ranges, make([]Ranges, max(0, child+1-len(m.ranges)))...)
+		for _, slots := range d.Splits[child] {
+			for slot := slots.First; slot <= slots.Last; slot++ {
+				m.owners[slot] = max(m.owners[slot], uint16(child))
+			}
 		}
-		m.owners[slot], m.ranges[owner] = uint16(owner), m.ranges[owner].appendSlot(slot)
+	}
+	for slot, owner := range m.owners {
+		m.ranges[owner] = m.ranges[owner].appendSlot(slot)
 	}
 	return m
 }
 
-// NewEvenMap returns the map of a new cluster, in which each of shardCount shards owns one range, in order.
-func NewEvenMap(shardCount int) *Map {
-	return NewMap(shardCount, func(slot int) int { return ((slot+1)*shardCount - 1) / Count })
-}
+func (d definition) getInitialOwner(slot int) int { return ((slot+1)*d.InitialShardCount - 1) / Count }
 
-// Assign returns the map in which child has received ranges in a split. It returns m itself if m
-// reflects that already. Slots that later splits have taken from child stay with their owners.
+// NewEvenMap returns the map of a new cluster, in which each of shardCount shards owns one range, in order.
+func NewEvenMap(shardCount int) *Map { return definition{InitialShardCount: shardCount}.buildMap() }
+
+// Assign returns the map in which child has received ranges in a split, or m itself if it has that
+// split already. Slots that later splits have taken from child stay with their owners.
 func (m *Map) Assign(child int, ranges Ranges) *Map {
-	isNew := func(slots Range) bool { return int(slices.Min(m.owners[slots.First:slots.Last+1])) < child }
-	if !slices.ContainsFunc(ranges, isNew) {
-		return m
-	}
-	return NewMap(m.ShardCount(), func(slot int) int {
-		if ranges.Contains(slot) {
-			return max(child, m.GetOwner(slot))
-		}
-		return m.GetOwner(slot)
-	})
+	return m.addSplits(map[int]Ranges{child: ranges})
 }
 
 // Merge returns the map with the splits of both m and other, either of which may be nil. It returns m itself if other adds none.
 func (m *Map) Merge(other *Map) *Map {
-	if m == nil {
-		return other
+	if m == nil || other == nil || other == m {
+		return cmp.Or(m, other)
 	}
-	if other == nil || other == m || other.owners == m.owners {
+	return m.addSplits(other.Splits)
+}
+
+func (m *Map) addSplits(splits map[int]Ranges) *Map {
+	added := map[int]Ranges{}
+	for child, ranges := range splits {
+		if len(ranges) > 0 && m.Splits[child] == nil {
+			added[child] = ranges
+		}
+	}
+	if len(added) == 0 {
 		return m
 	}
-	if merged := NewMap(0, func(slot int) int { return max(m.GetOwner(slot), other.GetOwner(slot)) }); merged.owners != m.owners {
-		return merged
+	maps.Copy(added, m.Splits)
+	return definition{m.InitialShardCount, added}.buildMap()
+}
+
+// ListOwners returns the shards that have owned slot, from the first to the present one. A map that
+// knows a split but not yet the earlier one that created its source omits that source.
+func (m *Map) ListOwners(slot int) []int {
+	owners := []int{m.getInitialOwner(slot)}
+	for child, ranges := range m.Splits {
+		if ranges.Contains(slot) {
+			owners = append(owners, child)
+		}
 	}
-	return m
+	slices.Sort(owners)
+	return owners
 }
 
 // GetOwner returns the shard that owns slot.
@@ -90,32 +119,26 @@ func (m *Map) ListShards() (shards []int) {
 	return shards
 }
 
-// MarshalJSON returns the Ranges of each shard.
-func (m *Map) MarshalJSON() ([]byte, error) { return json.Marshal(m.ranges) }
+// MarshalJSON implements json.Marshaler.
+func (m *Map) MarshalJSON() ([]byte, error) { return json.Marshal(m.definition) }
 
-// UnmarshalJSON refuses a map in which a slot has no owner, or several.
+// UnmarshalJSON implements json.Unmarshaler.
 func (m *Map) UnmarshalJSON(encoded []byte) error {
-	var rangesByShard []Ranges
-	if err := json.Unmarshal(encoded, &rangesByShard); err != nil {
+	var decoded definition
+	if err := json.Unmarshal(encoded, &decoded); err != nil {
 		return err
 	}
-	if len(rangesByShard) > Count {
-		return fmt.Errorf("shard_count=%d exceeds slot_count=%d", len(rangesByShard), Count)
+	if decoded.InitialShardCount < 1 || decoded.InitialShardCount > Count {
+		return fmt.Errorf("initial_shard_count=%d: expected 1 to %d", decoded.InitialShardCount, Count)
 	}
-	ownersPlusOne := make([]int, Count)
-	for shard, ranges := range rangesByShard {
-		for _, slots := range ranges {
-			for slot := slots.First; slot <= slots.Last; slot++ {
-				if ownersPlusOne[slot] != 0 {
-					return fmt.Errorf("slot=%d has the owners %d and %d", slot, ownersPlusOne[slot]-1, shard)
-				}
-				ownersPlusOne[slot] = shard + 1
-			}
+	for child, ranges := range decoded.Splits {
+		if child < decoded.InitialShardCount || child >= Count {
+			return fmt.Errorf("child=%d: expected %d to %d", child, decoded.InitialShardCount, Count-1)
+		}
+		if err := ranges.Validate(); err != nil {
+			return err
 		}
 	}
-	if slot := slices.Index(ownersPlusOne, 0); slot >= 0 {
-		return fmt.Errorf("slot=%d has no owner", slot)
-	}
-	*m = *NewMap(0, func(slot int) int { return ownersPlusOne[slot] - 1 })
+	*m = *decoded.buildMap()
 	return nil
 }

@@ -18,13 +18,17 @@ func TestSplitsGiveTheSameMapInAnyOrder(t *testing.T) {
 			assigned, merged = assigned.Assign(child, splits[child]), merged.Merge(NewEvenMap(2).Assign(child, splits[child]))
 		}
 		var decoded Map
-		if err := json.Unmarshal([]byte(expected), &decoded); err != nil {
+		stored, _ := json.Marshal(assigned)
+		if err := json.Unmarshal(stored, &decoded); err != nil {
 			t.Fatal(err)
 		}
 		for _, m := range []*Map{assigned, merged, &decoded} {
-			if encoded, _ := json.Marshal(m); string(encoded) != expected || !slices.Equal(m.ListShards(), []int{0, 1, 2, 4, 5, 6}) {
+			if encoded, _ := json.Marshal(m.ranges); string(encoded) != expected || !slices.Equal(m.ListShards(), []int{0, 1, 2, 4, 5, 6}) {
 				t.Fatalf("map=%s shards=%v, expected %s", encoded, m.ListShards(), expected)
 			}
+		}
+		if owners := decoded.ListOwners(5500); !slices.Equal(owners, []int{0, 2, 5, 6}) {
+			t.Fatalf("owners=%v of slot=5500", owners)
 		}
 		if assigned.Assign(2, splits[2]) != assigned || assigned.Merge(NewEvenMap(2)) != assigned {
 			t.Fatal("an earlier split has replaced the map")
@@ -34,7 +38,8 @@ func TestSplitsGiveTheSameMapInAnyOrder(t *testing.T) {
 
 func TestInvalidMapIsRefused(t *testing.T) {
 	for encoded, expected := range map[string]string{
-		`[[[0,16382]]]`: "slot=16383 has no owner", `[[[0,16383]],[[7,7]]]`: "slot=7 has the owners 0 and 1", `[[[0,16384]]]`: "range=0-16384", `[[[0]]]`: "[first, last]",
+		`{}`: "initial_shard_count=0", `{"initial_shard_count":2,"splits":{"1":[[0,1]]}}`: "child=1",
+		`{"initial_shard_count":1,"splits":{"1":[[0,16384]]}}`: "range=0-16384", `{"initial_shard_count":1,"splits":{"1":[[0]]}}`: "[first, last]",
 	} {
 		if err := json.Unmarshal([]byte(encoded), new(Map)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("map=%s: error=%v, expected %q", encoded, err, expected)

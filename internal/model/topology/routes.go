@@ -18,8 +18,6 @@ type Routes struct {
 	Shards []ShardRoute
 	// Slots is nil if there are no Shards.
 	Slots *hashslot.Map
-	// InitialShardCount is the number of shards before the first split.
-	InitialShardCount int
 }
 
 // ShardRoute says which nodes serve one shard.
@@ -42,12 +40,12 @@ type ShardRoute struct {
 // NewRoutes returns routes with the slots split evenly over shardCount shards
 // that have no members yet.
 func NewRoutes(shardCount int) *Routes {
-	return &Routes{make([]ShardRoute, shardCount), hashslot.NewEvenMap(shardCount), shardCount}
+	return &Routes{make([]ShardRoute, shardCount), hashslot.NewEvenMap(shardCount)}
 }
 
 // Clone returns a copy whose elements of Shards may be replaced.
 func (r *Routes) Clone() *Routes {
-	return &Routes{slices.Clone(r.Shards), r.Slots, r.InitialShardCount}
+	return &Routes{slices.Clone(r.Shards), r.Slots}
 }
 
 // AddShard extends the Shards of a clone, if necessary, and returns the element of shard.
@@ -64,9 +62,8 @@ func (r *Routes) MergeSlots(slots *hashslot.Map) {
 
 // storedRoutes is the form of Routes in a node's cache file. Until the first split it is that of release 0.4.0.
 type storedRoutes struct {
-	Shards            []storedShardRoute
-	Slots             *hashslot.Map `json:",omitempty"`
-	InitialShardCount int           `json:",omitempty"`
+	Shards []storedShardRoute
+	Slots  *hashslot.Map `json:",omitempty"`
 }
 
 type storedShardRoute struct {
@@ -77,8 +74,8 @@ type storedShardRoute struct {
 // MarshalJSON implements json.Marshaler.
 func (r *Routes) MarshalJSON() ([]byte, error) {
 	var stored storedRoutes
-	if len(r.Shards) > r.InitialShardCount {
-		stored.Slots, stored.InitialShardCount = r.Slots, r.InitialShardCount
+	if len(r.Shards) > r.Slots.InitialShardCount {
+		stored.Slots = r.Slots
 	}
 	for shard, route := range r.Shards {
 		var slots hashslot.Range
@@ -96,11 +93,11 @@ func (r *Routes) UnmarshalJSON(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &stored); err != nil || len(stored.Shards) == 0 {
 		return err
 	}
-	*r = *NewRoutes(cmp.Or(stored.InitialShardCount, len(stored.Shards)))
+	*r = Routes{Slots: cmp.Or(stored.Slots, hashslot.NewEvenMap(len(stored.Shards)))}
 	for shard, route := range stored.Shards {
 		*r.AddShard(shard) = route.ShardRoute
 	}
-	r.MergeSlots(stored.Slots)
+	r.AddShard(r.Slots.ShardCount() - 1)
 	return nil
 }
 

@@ -102,7 +102,7 @@ func (t *Table) mergeLocked() {
 		return
 	}
 	merged := t.stored.Clone()
-	if previous := t.Load(); previous != nil && previous.InitialShardCount == merged.InitialShardCount {
+	if previous := t.Load(); previous != nil && previous.Slots.InitialShardCount == merged.Slots.InitialShardCount {
 		merged.Slots = previous.Slots
 		merged.MergeSlots(t.stored.Slots)
 	}
@@ -115,7 +115,7 @@ func (t *Table) mergeLocked() {
 		}
 	}
 	// Until a child publishes its primary, a voter holds its clients' requests or redirects them.
-	for index := merged.InitialShardCount; index < len(merged.Shards); index++ {
+	for index := merged.Slots.InitialShardCount; index < len(merged.Shards); index++ {
 		if route := &merged.Shards[index]; route.Primary == "" && len(merged.Slots.ListRanges(index)) > 0 {
 			if voters := route.ListVoters(); len(voters) > 0 {
 				route.Primary = voters[0].ID
