@@ -11,6 +11,9 @@ func (e Epoch) ComputeForkEpoch(offset Epoch) Epoch {
 	return e.NextGeneration() + firstForkOffset + offset
 }
 
+// PreviousGeneration returns the first epoch of the generation before that of e, for which IsForked holds.
+func (e Epoch) PreviousGeneration() Epoch { return Epoch(e.Generation()-1) << generationShift }
+
 // IsForked reports whether a split has started the generation of e. That loses no write.
 func (e Epoch) IsForked() bool { return e.Generation() > 0 && e.getOffset() >= firstForkOffset }
 

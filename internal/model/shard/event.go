@@ -25,6 +25,7 @@ const (
 	EventAbandoned      EventKind = "attempt_abandoned"
 	EventDeposed        EventKind = "deposed"
 	EventAckSetChanged  EventKind = "ack_set_changed"
+	EventFork           EventKind = "fork"
 	EventDiscarded      EventKind = "tail_discarded"
 	EventReparented     EventKind = "parent_changed"
 	EventDivergence     EventKind = "divergence_detected"

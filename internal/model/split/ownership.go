@@ -70,6 +70,12 @@ func (o *Ownership) Excludes(slot int) bool {
 	return o != nil && slot >= 0 && o.excluded[slot/64]&(1<<(slot%64)) != 0
 }
 
+// ExcludesAny reports whether Excludes holds for one of slots.
+func (o *Ownership) ExcludesAny(slots hashslot.Range) (isExcluded bool) {
+	visitSlots([]hashslot.Range{slots}, func(slot int) { isExcluded = isExcluded || o.Excludes(slot) })
+	return isExcluded
+}
+
 // GetRevision returns Revision, or 0.
 func (o *Ownership) GetRevision() uint64 {
 	if o == nil {

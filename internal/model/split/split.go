@@ -31,6 +31,8 @@ type Split struct {
 	SourceRevision uint64 `json:"source_revision"`
 	// ChildEpoch is that of the child's origin: the result of DrawForkEpoch for an epoch of the source.
 	ChildEpoch gtid.Epoch `json:"child_epoch"`
+	// FirstPrimary is the child's preferred primary, to which requests go until they know a better node.
+	FirstPrimary string `json:"first_primary,omitempty"`
 }
 
 // Validate returns an error unless some shard could execute s.

@@ -91,7 +91,7 @@ func (e *Elector) ConsiderCampaign(v *View) (actions Actions) {
 func (e *Elector) scheduleCampaign(v *View, winnableAt time.Duration, self Successor, better []Successor) time.Duration {
 	// A better voter in another region may start half a round trip later, and its request takes the other half.
 	step := e.backoff.Scale(max(rankDelay, e.getRegionAllowance(v)/delayFactor), firstRankDelay)
-	if v.Membership.Current.Primary == "" {
+	if v.Membership.Current.Primary == "" && !v.OriginEpoch.IsForked() {
 		step = firstRankDelay
 	} else if self.IsBehind || self.Penalty == PenaltyUnusable {
 		step = max(step, lateRankDelay) // Even a better voter that is stalled would serve sooner.

@@ -50,7 +50,9 @@ func (r *Replica) chooseOrigin() (configuration durability.Configuration, isRead
 	configuration = r.newConfiguration(r.options.ID, introduced)
 	// Voters that hold an earlier history never introduce themselves to a new record (S4).
 	isMajority := 2*len(introduced) > len(r.listVoters())
-	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.clock.now-r.incarnation.GetBootTime() >= firstElectionWait)
+	// A child shard elects only hours later, and must then tolerate as many failures as any other.
+	hasWaited := r.clock.now-r.incarnation.GetBootTime() >= firstElectionWait && r.store.record.SplitID == ""
+	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || hasWaited)
 	configuration.Primary = ""
 	return configuration, isReady
 }

@@ -67,6 +67,9 @@ func (r *Replica) advanceCampaign() {
 func (r *Replica) chooseLog(c *election.Campaign) (election.Ballot, bool) {
 	voters := c.Votes.ListMembers()
 	best, verdict := c.ChooseLog(r.clock.now, r.getMember(), r.isViable(r.newConfiguration(r.options.ID, voters)), len(r.listMissingMembers(voters)) == 0)
+	if verdict >= election.VerdictNeedsComparison && !r.mayLeadWith(best.Log) {
+		return best, false
+	}
 	if verdict == election.VerdictNeedsComparison {
 		r.requestLogComparison(c, best)
 	}

@@ -20,6 +20,8 @@ func (r *Replica) getElectionView() *election.View {
 		NeedsSnapshot: r.needsSnapshot(), IsRebuilding: r.logTasks.isRebuilding, HasUnsealedStorage: r.hasUnsealedStorage(),
 		IsSuspended: r.logTasks.truncation != nil || r.awaitsAddress() || r.state.IsSuperseded(),
 	}
+	// The fork is on its way. Without a working parent, the voters that have it may need this one.
+	v.IsSuspended = v.IsSuspended || r.awaitsFork() && r.upstream.IsWorking(r.clock.now)
 	if origin := r.getOrigin(); origin != nil {
 		v.OriginEpoch = origin.Epoch
 	}

@@ -35,6 +35,7 @@ func (r *Replica) loadMembership() {
 		panic(fmt.Sprintf("read the configuration of the log at %s: %v", log.Position(), err))
 	}
 	r.membership, r.membershipFrame.end, r.membershipFrame.payload = membership, log.Position().Sequence, log.Configuration
+	r.loadOwnership(log)
 	r.followLeader(membership.Current.Primary, membership.Epoch)
 }
 

@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/replication/ackset"
 	"example.com/cascade/internal/replication/tree"
 )
@@ -88,7 +89,8 @@ func (r *Replica) startEpoch(first durability.Membership) {
 	if clock := r.options.ShardClock; clock != nil {
 		clock.ObserveHybrid(r.log.ReadFrameTime(r.log.Last()))
 	}
-	r.appendMembership(first)
+	r.loadOwnership(r.log.Checkpoint()) // An imposed fork names the log's end (H6).
+	r.appendMembership(first, r.split.ownership)
 	r.leadership = &leadership{
 		epoch: epoch, epochStart: r.log.Last().Sequence,
 		monitor: ackset.Monitor{FailureTimeout: r.options.FailureTimeout},
@@ -98,7 +100,8 @@ func (r *Replica) startEpoch(first durability.Membership) {
 	r.followLeader(r.options.ID, epoch)
 }
 
-func (r *Replica) appendMembership(membership durability.Membership) {
+func (r *Replica) appendMembership(membership durability.Membership, ownership *split.Ownership) {
+	membership.Ownership = ownership
 	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.clock.lastTick.WallTime}
 	if clock := r.options.ShardClock; clock != nil {
 		header.Time = clock.ReadHybrid()

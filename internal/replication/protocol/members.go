@@ -21,7 +21,7 @@ func (r *Replica) getVoter() election.Voter {
 func (r *Replica) buildBallot() election.Ballot {
 	ballot := election.Ballot{
 		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
-		IsRestarted: !r.verification.HasFollowedPrimary(), Penalty: r.getPenalty(), Condition: r.elector.GetCondition(),
+		IsRestarted: !r.verification.HasFollowedPrimary() || r.awaitsFork(), Penalty: r.getPenalty(), Condition: r.elector.GetCondition(),
 	}
 	ballot.KnownCommit = r.incarnation.GetMinElectedEnd(r.getIncarnationView())
 	ballot.TornEnd = r.incarnation.GetTornEnd(r.getIncarnationView())

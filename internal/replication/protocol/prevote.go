@@ -17,7 +17,7 @@ func (r *Replica) handlePreVote(from string, preVote election.PreVote) {
 
 func (r *Replica) advancePreVote() {
 	r.applyElection(r.elector.AdvancePreVote(r.getElectionView()))
-	if r.elector.HasPreVoted() {
+	if r.elector.HasPreVoted() && !r.awaitsFork() {
 		r.applyElection(r.elector.ConsiderCampaign(r.getElectionView()))
 	}
 }
@@ -38,6 +38,8 @@ func (r *Replica) isBestSurvivor() bool {
 func (r *Replica) describeFailover() string {
 	ballots := r.elector.GetPreVotes().ListBallots()
 	switch c := r.elector.GetCampaign(); {
+	case r.followsSource():
+		return ""
 	case c != nil && len(c.Comparison.Excluded) > 0:
 		return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict or are unreadable", c.Comparison.Excluded)
 	case c != nil:

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/ackset"
 	"example.com/cascade/internal/replication/incarnation"
@@ -13,10 +14,13 @@ type primaryState struct {
 	previous     durability.Member
 	isSwitchover bool
 	// next is the change that awaits a sequence from the executor.
-	next          *durability.Membership
-	plan, publish pacer
-	ackSetCache   ackset.Cache
-	regionLag     regionLagState
+	next        *durability.Membership
+	splitChange *splitChange
+	// ownershipChangedAt is the sequence of this primary's last fork or abort.
+	ownershipChangedAt gtid.Sequence
+	plan, publish      pacer
+	ackSetCache        ackset.Cache
+	regionLag          regionLagState
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (F5).
@@ -85,11 +89,15 @@ func (r *Replica) canFinalize() bool {
 }
 
 func (r *Replica) needsControlFrame() bool {
-	return r.leadership != nil && !r.elector.IsTransferring() && (r.canFinalize() || r.primary.next != nil)
+	return r.leadership != nil && !r.elector.IsTransferring() && (r.canFinalize() || r.primary.next != nil || r.primary.splitChange != nil)
 }
 
-// appendNextMembership appends the frame that needsControlFrame asks for (A4, A6).
+// appendNextMembership appends the frame that needsControlFrame asks for (A4, A6, H1).
 func (r *Replica) appendNextMembership() {
+	if r.primary.splitChange != nil {
+		r.appendSplitChange()
+		return
+	}
 	next := r.membership.Finalize()
 	if !r.canFinalize() {
 		next = *r.primary.next
@@ -97,7 +105,7 @@ func (r *Replica) appendNextMembership() {
 	}
 	r.primary.next = nil
 	r.recordProgress()
-	r.appendMembership(next)
+	r.appendMembership(next, r.split.ownership)
 	r.leadership.announce = pacer{}
 }
 

@@ -29,7 +29,8 @@ import (
 
 // Options configures a Replica.
 type Options struct {
-	ID string
+	ID    string
+	Shard int
 	// Identity names the cluster and shard. It goes into epoch-start frames,
 	// so that the chain hashes of different shards never agree.
 	Identity string
@@ -82,6 +83,7 @@ type Replica struct {
 	// membership is the one in force in the log. Until the shard has an origin, it is the record's.
 	membership      durability.Membership
 	membershipFrame membershipFrame
+	split           splitState
 
 	leader     leader      // whom this node follows
 	leadership *leadership // non-nil from the epoch's first frame until deposed

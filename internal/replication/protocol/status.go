@@ -24,6 +24,7 @@ func (r *Replica) publish() {
 		CanDonate:     r.verification.CanDonate() || r.isBestSurvivor(),
 		CurrentAt:     r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
+	progress.Ownership, progress.CommittedOwnership, progress.AwaitsFork = r.split.ownership, r.getCommittedOwnership(), r.awaitsFork()
 	progress.WithholdsReplies, progress.IsSyncAwaited = r.reviewRegionLag(), r.clock.now < r.clock.syncAwaitedUntil
 	state := tree.ParentState{
 		Last: progress.Last, Commit: r.commit, Stamp: r.upstream.Freshness.GetStamp(), Ancestors: r.upstream.GetAncestors(),
@@ -38,7 +39,9 @@ func (r *Replica) publish() {
 	r.effects.Publish(r.annotate(progress, state))
 }
 
-func (r *Replica) servesReads() bool {
+func (r *Replica) servesReads() bool { return r.isCaughtUpForReads() && !r.awaitsFork() }
+
+func (r *Replica) isCaughtUpForReads() bool {
 	return r.verification.IsReadable() && r.lineage.PermitsReads(r.verification.HasLed())
 }
 
@@ -56,6 +59,8 @@ func (r *Replica) GetStatus() shard.Status {
 		Commit:             r.commit,
 		PrimaryClockOffset: r.upstream.Freshness.GetClockOffset(),
 		ReplicaStartedAt:   r.clock.lastTick.ConvertToTime(r.clock.startedAt),
+		Ownership:          r.split.ownership,
+		SplitPhase:         r.split.phase,
 		LogBase:            r.log.Base(),
 		CurrentAt:          r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
@@ -103,7 +108,7 @@ func (r *Replica) describeState() (shard.State, string) {
 		return shard.StateConnecting, failover
 	case !isConnected:
 		return shard.StateConnecting, plannedError
-	case isBehind || !r.servesReads():
+	case isBehind || !r.isCaughtUpForReads():
 		return shard.StateCatchingUp, ""
 	}
 	return shard.StateStreaming, ""

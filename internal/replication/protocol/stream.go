@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/replication/tree"
 )
 
@@ -20,10 +21,12 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 		r.handleForkMatch(id, request)
 		return
 	}
-	view := tree.LogView{Commit: r.commit, OriginEpoch: r.getOrigin().Epoch, IsSealed: r.isLogSealed(), LastTick: r.clock.lastTick}
+	view := tree.LogView{Commit: r.commit, OriginEpoch: r.getEarliestStampEpoch(), IsSealed: r.isLogSealed(), LastTick: r.clock.lastTick}
 	if r.logTasks.copy != nil {
 		view.Chosen = r.logTasks.copy.chosen.History
 	}
+	phase := r.split.phase
+	isSourceEnd := (phase == split.PhaseFollowing || phase == split.PhaseForked) && r.stopAtFork(request.Parent, &message)
 	receipt := r.upstream.Receive(r.clock.now, id, &message, view)
 	for _, f := range receipt.Frames {
 		r.raisePromise(f.Epoch())
@@ -44,6 +47,9 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 	}
 	if r.upstream.FinishReceive(r.clock.now, &receipt, &message) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", request.Parent, request.Start.GTID)
+	}
+	if isSourceEnd {
+		r.leaveSource(phase, receipt.IsVerified)
 	}
 	// Only now is a new stream the current one, whose stated timeout applies (F7).
 	if receipt.HasParentState && request.Mode == tree.ModeTail {
@@ -97,6 +103,8 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 	case !isNeeded || refusal.Reason == tree.RefusalBehind || refusal.Reason == tree.RefusalFarBehind:
 	case request.Mode == tree.ModeCopy && request.TestedSequence == 0:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", request.Parent, refusal.Reason))
+	case refusal.Reason == tree.RefusalConflict && r.isSourceNode(request.Parent): // Its epochs say nothing about this shard.
+		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of the source's node=%s conflicts with %s", request.Parent, request.Start)
 	case refusal.Reason == tree.RefusalConflict:
 		r.handleConflict(request, refusal)
 	case refusal.Reason == tree.RefusalDuplicate:

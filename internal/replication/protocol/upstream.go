@@ -20,12 +20,16 @@ func (r *Replica) advanceUpstream() {
 }
 
 func (r *Replica) buildUpstreamView() tree.UpstreamView {
-	return tree.UpstreamView{
+	view := tree.UpstreamView{
 		Self: r.store.self, Peers: r.store.plan.Peers, Primary: r.leader.id, HasHistory: r.leader.epoch > 0,
 		Planned: r.getPlannedSource(), IsVoter: r.isVoter(), IsVerified: r.verification.IsVerified(),
 		CanChain: r.stateWriter.saved.FormatVersion >= shard.FormatVersion3, TickClock: r.clock.lastTick.Instant, LinkAllowance: r.elector.GetLinkAllowance(),
 		ForwardsSnapshots: r.store.plan.FormatVersion >= shard.FormatVersion5, HasRegionLag: r.getMaxRegionLag() > 0,
 	}
+	if r.awaitsFork() {
+		r.addSourcePeers(&view)
+	}
+	return view
 }
 
 // getPlannedSource returns where the node should stream from, which for a voter is
@@ -33,6 +37,8 @@ func (r *Replica) buildUpstreamView() tree.UpstreamView {
 func (r *Replica) getPlannedSource() tree.Source {
 	planned := tree.Source{Parent: cmp.Or(r.store.self.Parent, r.leader.id)}
 	switch {
+	case r.followsSource() && (r.isVoter() || r.store.self.Parent == ""):
+		planned.Parent = r.store.plan.SourcePrimary
 	case r.awaitsAddress(), r.awaitsAddressInEpoch():
 		return tree.Source{}
 	case r.logTasks.fork.isRunning():

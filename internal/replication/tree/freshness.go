@@ -107,6 +107,9 @@ func (f *Freshness) Confirm(commit gtid.Sequence, at Instant, stamp Stamp) {
 // Forget makes the log count as never current.
 func (f *Freshness) Forget() { f.currentAt, f.pending = 0, nil }
 
+// ForgetPending drops the ends of the history that the log has yet to reach.
+func (f *Freshness) ForgetPending() { f.pending = nil }
+
 func (f *Freshness) raiseStamp(stamp Stamp) {
 	if stamp.isAfter(f.stamp) {
 		f.stamp = stamp

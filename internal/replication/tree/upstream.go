@@ -53,7 +53,7 @@ func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot 
 			u.search.startedAt = now // A request to a silent node would delay the next one to the new leader.
 		}
 	}
-	isWorking := u.current != nil && !u.current.isSilent(now) && now-u.current.progressAt < stallTimeout
+	isWorking := u.IsWorking(now)
 	if isWorking {
 		u.search = parentSearch{startedAt: now}
 	}
@@ -84,6 +84,11 @@ func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot 
 		u.openTrialStream(now, view)
 	}
 	return false
+}
+
+// IsWorking reports whether the current stream delivers frames, or the stamps of a primary.
+func (u *Upstream) IsWorking(now time.Duration) bool {
+	return u.current != nil && !u.current.isSilent(now) && now-u.current.progressAt < stallTimeout
 }
 
 // Suspend replaces Advance while the node needs no parent.
@@ -293,6 +298,11 @@ func (u *Upstream) CloseCopyStreams() {
 // CloseUncommittedStreams closes the streams that depend on the promised epoch (C2).
 func (u *Upstream) CloseUncommittedStreams() {
 	u.closeStreams(func(s *stream) bool { return s.Mode != ModeCommitted })
+}
+
+// CloseStreamsFrom closes the streams from the selected parents.
+func (u *Upstream) CloseStreamsFrom(isSelected func(parent string) bool) {
+	u.closeStreams(func(s *stream) bool { return isSelected(s.Parent) })
 }
 
 // CloseAllStreams leaves the log unchanged until the next call of Advance or Follow.
