@@ -47,6 +47,7 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(h.handleBackupReport))
 	mux.HandleFunc("GET "+delivery.Path, h.serveDeliveries)
 	h.registerReconciliation(mux)
+	h.registerSplits(mux)
 	mux.Handle("GET /metrics", h.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", serveHealth)
 	mux.HandleFunc("GET /readyz", h.serveReadiness)
@@ -99,6 +100,7 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 	status.ClusterID, status.Certificate = h.Cluster.ID, h.Network.GetOwnCertificate()
 	h.viewFilter.describeViews(&status)
 	status.SignedRecoveryEpoch = h.evidence.get().Proof.GetHistory().OriginEpoch
+	status.SplitChildren = h.listChildShards(h.routes.Load())
 	status.IsSyncStalled = h.syncStall.isStalled.Load()
 	status.OutdatedReader = h.outdatedReader.getBuild()
 	status.Disk, status.Clock = h.diskReport.get(), h.shardClock.Read()
@@ -125,6 +127,7 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 			}
 		})
 	}
+	status.Children, status.HeardChildren = h.removeChildNodes(status.Children), h.removeChildNodes(status.HeardChildren)
 	if epoch := status.Durable.GetSupersedingEpoch(); epoch != 0 {
 		status.Detail = fmt.Sprintf("fenced: the shard has continued in epoch=%d after a forced failover", epoch)
 	}

@@ -20,6 +20,7 @@ const (
 	callerOther callerRole = iota
 	callerController
 	callerMember // of this node's shard
+	callerChild  // of a shard that follows this one until its fork
 	callerBackup
 	callerAdmin
 )
@@ -28,9 +29,9 @@ const (
 func listPermittedCallers(path string) []callerRole {
 	switch {
 	case path == "/v1/route": // Any client may learn as much.
-		return []callerRole{callerOther, callerMember}
+		return []callerRole{callerOther, callerMember, callerChild}
 	case path == delivery.Path: // Its handler accepts only the voters of the source shard.
-		return []callerRole{callerOther}
+		return []callerRole{callerOther, callerChild}
 	case path == "/v1/status", path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
 	case path == nodeapi.ViewPath: // A member may read as much in the store.
@@ -38,7 +39,7 @@ func listPermittedCallers(path string) []callerRole {
 	case path == nodeapi.BackupPath: // A report lets payments expire.
 		return []callerRole{callerBackup, callerAdmin}
 	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):
-		return []callerRole{callerMember, callerBackup, callerAdmin}
+		return []callerRole{callerMember, callerChild, callerBackup, callerAdmin}
 	case path == nodeapi.ExcludedPath, path == "/metrics", strings.HasPrefix(path, "/debug/"):
 		return []callerRole{callerAdmin}
 	}
@@ -56,6 +57,8 @@ func (h *Host) getCallerRole(identity string, certificate network.Certificate) c
 		return callerController
 	case isMember && h.view.Load().GetAdmission(identity).Accepts(certificate):
 		return callerMember
+	case h.isChildNode(identity, certificate):
+		return callerChild
 	}
 	return callerOther
 }
@@ -113,7 +116,7 @@ func (h *Host) findServers(address string) []string {
 	if routes := h.routes.Load(); routes != nil && len(ids) == 0 {
 		for shardID, route := range routes.Shards {
 			for _, node := range route.Nodes {
-				if address == node.AdminAddress && shardID != h.spec.Shard {
+				if (address == node.AdminAddress || address == node.PeerAddress) && shardID != h.spec.Shard {
 					ids = append(ids, node.ID)
 				}
 			}

@@ -63,7 +63,7 @@ func (e effects) Rebuild(donors []string) {
 func (e effects) CancelRebuild() { e.runtime.stop(lifecycle.RestartUnchanged("cancel the rebuild")) }
 
 func (h *Host) isInOtherRegion(adminAddress string) bool {
-	for _, spec := range h.view.Load().Nodes {
+	for _, spec := range append(h.listOtherMembers(), h.listSourceNodes()...) {
 		if spec.AdminAddress == adminAddress {
 			return spec.Region != h.spec.Region
 		}
@@ -118,6 +118,10 @@ func (e effects) Publish(progress shard.Progress, state tree.ParentState) {
 	e.PublishParentState(state)
 	if progress == e.runtime.progress {
 		return
+	}
+	if ownership := progress.CommittedOwnership; ownership != e.runtime.progress.CommittedOwnership {
+		e.runtime.host.routes.ObserveForks(ownership.ListForks())
+		e.runtime.executor.ObserveOwnership(ownership)
 	}
 	if progress.Commit != e.runtime.progress.Commit {
 		if progress.LeaderEpoch != 0 {

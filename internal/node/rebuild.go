@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/nodeapi"
@@ -58,14 +59,14 @@ func (h *Host) newFetchOptions(listDonors func() []string) (snapshot.FetchOption
 		FollowerID: h.getFollowerID(), HTTPClient: h.newDonorClient(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
 		DonorURLs: func() (urls []string) {
 			for _, id := range listDonors() {
-				if spec, found := h.getMembers()[id]; found {
+				if spec, found := h.findDonor(id); found {
 					urls = append(urls, h.Network.URL(spec.AdminAddress))
 				}
 			}
 			return urls
 		},
 		IsDistant: func(url string) bool {
-			return h.getRole() == shard.RoleReader && slices.ContainsFunc(h.listOtherMembers(), func(member topology.NodeSpec) bool {
+			return h.getRole() == shard.RoleReader && slices.ContainsFunc(append(h.listOtherMembers(), h.listSourceNodes()...), func(member topology.NodeSpec) bool {
 				return h.Network.URL(member.AdminAddress) == url && member.Region != h.spec.Region
 			})
 		},
@@ -75,10 +76,19 @@ func (h *Host) newFetchOptions(listDonors func() []string) (snapshot.FetchOption
 	}, err
 }
 
-// listDonors returns the other members. The primary, which has the most to do, comes last.
+// findDonor returns the member id of this shard, or of the one that it follows.
+func (h *Host) findDonor(id string) (topology.NodeSpec, bool) {
+	spec, found := h.getMembers()[id]
+	if route, _ := h.getSourceRoute(); !found && route != nil {
+		return route.FindNode(id)
+	}
+	return spec, found
+}
+
+// listDonors returns the other members, and those of a split's source. The primary, which has the most to do, comes last.
 func (h *Host) listDonors() (ids []string) {
 	var primary []string
-	for _, member := range h.listOtherMembers() {
+	for _, member := range append(h.listOtherMembers(), h.listSourceNodes()...) {
 		if member.ID == h.view.Load().Record.Primary {
 			primary = []string{member.ID}
 		} else {
@@ -104,7 +114,7 @@ func (r *ReplicaRuntime) findNeedyVoter(ctx context.Context) string {
 
 // serveDonor refuses while the node's own data may be errant (T4), unless the receiver can check it or an earlier process has.
 func (h *Host) serveDonor(writer http.ResponseWriter, request *http.Request) {
-	if handler := h.rebuilder.GetForwarder().Route(request); handler != nil {
+	if handler := h.rebuilder.GetForwarder().Route(request); handler != nil && request.URL.Query().Get("shard") == strconv.Itoa(h.spec.Shard) {
 		handler.ServeHTTP(writer, request)
 		return
 	}

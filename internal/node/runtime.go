@@ -127,6 +127,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	})
 	r.replica = protocol.New(protocol.Options{
 		ID:               h.NodeID,
+		Shard:            h.spec.Shard,
 		Identity:         fmt.Sprintf("cluster=%s shard=%d", h.Cluster.ID, h.spec.Shard),
 		Log:              d.log,
 		Effects:          effects{r.transport, r},
@@ -167,7 +168,8 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	})
 	r.donor = snapshot.NewDonor(snapshot.DonorOptions{
 		FS: h.FS, Directory: h.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: r.getCommit, GetSavedCommit: r.getCommitForReceiver,
-		ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Limiter: h.limiter, Logger: h.Logger,
+		GetChildLimit: r.getChildLimit,
+		ClusterID:     h.Cluster.ID, Shard: h.spec.Shard, Limiter: h.limiter, Logger: h.Logger,
 	})
 	return r
 }
@@ -250,6 +252,7 @@ func (r *ReplicaRuntime) applyView() {
 		plan := view.Plan
 		plan.Peers = countHostPrimaries(view, r.host.routes.Load(), r.host.spec.Shard)
 		plan.FormatVersion = max(plan.FormatVersion, r.host.FormatVersion()) // A peer may be ahead of the store.
+		r.host.addSourcePlan(&plan)
 		replica.HandlePlan(plan)
 	})
 }

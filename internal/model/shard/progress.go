@@ -23,6 +23,8 @@ type Progress struct {
 	// NeedsControlFrame is true while the primary has a frame of the protocol's own
 	// to append. The executor, which assigns the sequences, then gives it the next.
 	NeedsControlFrame bool
+	// NeedsFork is the same for the frame of a fork, which the executor may refuse.
+	NeedsFork bool
 	// IsVoter is true if others may be waiting for this node's log to be synced.
 	IsVoter bool
 	// IsSyncAwaited is true if a primary's replies may be waiting for that, although the node is no voter (R1).

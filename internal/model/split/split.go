@@ -26,7 +26,7 @@ type Split struct {
 	// Child exceeds Source, so the owner of a slot is the highest shard that has ever claimed it.
 	Child int `json:"child"`
 	// Slots is in ascending order.
-	Slots []hashslot.Range `json:"slots"`
+	Slots hashslot.Ranges `json:"slots"`
 	// SourceRevision is the source's Ownership.Revision from before the request. A later revision ends the request (H4).
 	SourceRevision uint64 `json:"source_revision"`
 	// ChildEpoch is that of the child's origin: the result of DrawForkEpoch for an epoch of the source.

@@ -59,8 +59,21 @@ type Options struct {
 	Logger         *slog.Logger
 }
 
-// Peer is another node of the shard.
+// Relation says what a Peer's shard is to this one.
+type Relation uint8
+
+// A node only streams committed frames from a source's node, and a child's node only from this one (H2).
+const (
+	RelationMember Relation = iota
+	RelationSource
+	RelationChild
+)
+
+// Peer is another node of the shard, or of the other shard of a split.
 type Peer struct {
+	Relation Relation
+	// Shard is set unless the Relation is RelationMember.
+	Shard        int
 	Address      string
 	Zone, Region string
 	// MayVote permits control messages and acknowledgements.
@@ -209,7 +222,9 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *tree.S
 	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
 	c.socket.BufferWrites()
 	greeting := t.newHello(t.options.NodeID, id)
-	greeting.Subscription = subscription
+	if greeting.Subscription = subscription; peer.Relation == RelationSource {
+		greeting.Shard = peer.Shard
+	}
 	err = c.sendPacket(greeting)
 	c.format = peerFormat{ctx, t, id, subscription != nil}
 	return c, err

@@ -127,7 +127,7 @@ func (r *Replica) getPromisedLeader() string {
 func (r *Replica) annotate(progress shard.Progress, state tree.ParentState) (shard.Progress, tree.ParentState) {
 	state.Marks = r.incarnation.GetWatermarks()
 	if r.leadership != nil {
-		progress.NeedsControlFrame = r.needsControlFrame()
+		progress.NeedsControlFrame, progress.NeedsFork = r.needsControlFrame(), r.needsFork()
 		heartbeat := r.elector.GetHeartbeat()
 		state.Timeout, state.RequestsFailover = heartbeat.Timeout, heartbeat.RequestsFailover
 	} else if progress.IsVoter && (r.getOrigin() == nil || r.state.PromisedEpoch > r.leader.epoch || r.elector.IsSuspecting()) {

@@ -83,9 +83,32 @@ func (r *Replica) requestSplitChange(change splitChange) (*split.Result, error) 
 	if result := r.findSplitResult(change.Split); result != nil {
 		return result, nil
 	}
+	if refusal := r.primary.forkRefusal; refusal != nil && !change.isAbort {
+		r.primary.forkRefusal = nil
+		return nil, refusal
+	}
 	r.primary.splitChange = &change
 	r.publish()
 	return nil, nil
+}
+
+func (r *Replica) needsFork() bool {
+	return r.isAccepting() && r.primary.splitChange != nil && !r.primary.splitChange.isAbort
+}
+
+// ProposeFork is like ProposeControlFrame, for the frame that Progress.NeedsFork asks for.
+// With a refusal it appends nothing, and RequestFork returns that error.
+func (r *Replica) ProposeFork(epoch gtid.Epoch, sequence gtid.Sequence, refusal error) error {
+	if !r.needsFork() || epoch != r.leadership.epoch || sequence != r.log.Last().Sequence+1 {
+		return shard.ErrNotPrimary
+	}
+	defer r.publish()
+	if refusal != nil {
+		r.primary.splitChange, r.primary.forkRefusal = nil, refusal
+		return shard.ErrNotPrimary
+	}
+	r.appendSplitChange()
+	return nil
 }
 
 func (r *Replica) checkSplit(request split.Split) error {

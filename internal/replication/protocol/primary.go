@@ -16,6 +16,8 @@ type primaryState struct {
 	// next is the change that awaits a sequence from the executor.
 	next        *durability.Membership
 	splitChange *splitChange
+	// forkRefusal is the argument of the last ProposeFork, until RequestFork has returned it.
+	forkRefusal error
 	// ownershipChangedAt is the sequence of this primary's last fork or abort.
 	ownershipChangedAt gtid.Sequence
 	plan, publish      pacer
@@ -89,12 +91,12 @@ func (r *Replica) canFinalize() bool {
 }
 
 func (r *Replica) needsControlFrame() bool {
-	return r.leadership != nil && !r.elector.IsTransferring() && (r.canFinalize() || r.primary.next != nil || r.primary.splitChange != nil)
+	return r.leadership != nil && !r.elector.IsTransferring() && (r.canFinalize() || r.primary.next != nil || r.primary.splitChange != nil && r.primary.splitChange.isAbort)
 }
 
 // appendNextMembership appends the frame that needsControlFrame asks for (A4, A6, H1).
 func (r *Replica) appendNextMembership() {
-	if r.primary.splitChange != nil {
+	if change := r.primary.splitChange; change != nil && change.isAbort {
 		r.appendSplitChange()
 		return
 	}

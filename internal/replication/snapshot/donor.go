@@ -53,8 +53,10 @@ type DonorOptions struct {
 	Commit func() gtid.Sequence
 	// GetSavedCommit, unless nil, returns a committed sequence up to which request may read the log even beyond Commit.
 	GetSavedCommit func(request *http.Request) gtid.Sequence
-	ClusterID      string
-	Shard          int
+	// GetChildLimit, unless nil, reports whether the shard of a request follows this one, and up to which sequence it may read the log (H2).
+	GetChildLimit func(shard string) (limit gtid.Sequence, isChild bool)
+	ClusterID     string
+	Shard         int
 	// Limiter, unless nil, is the budget in bytes that the node shares with catch-up (T5).
 	Limiter *rate.Limiter
 	// MaxTransfers bounds the concurrent sessions, and defaults to 2.
@@ -157,8 +159,9 @@ func (d *Donor) guard(next http.Handler) http.HandlerFunc {
 
 func (d *Donor) serveGuarded(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 	query := request.URL.Query()
+	_, isChild := d.getChildLimit(request)
 	if query.Get("version") != strconv.Itoa(protocolVersion) || query.Get("cluster_id") != d.options.ClusterID ||
-		query.Get("shard") != strconv.Itoa(d.options.Shard) {
+		query.Get("shard") != strconv.Itoa(d.options.Shard) && !isChild {
 		jsonhttp.WriteError(writer, jsonhttp.Errorf(http.StatusMisdirectedRequest,
 			"request has version=%.16q cluster_id=%.64q shard=%.16q, but donor has version=%d cluster_id=%q shard=%d",
 			query.Get("version"), query.Get("cluster_id"), query.Get("shard"), protocolVersion, d.options.ClusterID, d.options.Shard))

@@ -167,7 +167,18 @@ func (d *Donor) getCommit(request *http.Request) gtid.Sequence {
 	if d.options.GetSavedCommit != nil {
 		commit = max(commit, d.options.GetSavedCommit(request))
 	}
-	return min(commit, d.options.Log.Last().Sequence)
+	commit = min(commit, d.options.Log.Last().Sequence)
+	if limit, isChild := d.getChildLimit(request); isChild { // After the commit, so that it covers a fork before that.
+		return min(commit, limit)
+	}
+	return commit
+}
+
+func (d *Donor) getChildLimit(request *http.Request) (limit gtid.Sequence, isChild bool) {
+	if d.options.GetChildLimit == nil {
+		return 0, false
+	}
+	return d.options.GetChildLimit(request.URL.Query().Get("shard"))
 }
 
 func parsePosition(query url.Values) (gtid.Position, error) {

@@ -21,6 +21,7 @@ import (
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -86,6 +87,8 @@ type Settings struct {
 	GetHistory func() gtid.Set
 	// CheckSpace, if set, returns an error while the disk is too full for more data.
 	CheckSpace func() error
+	// GetOwnership, which only the executor's goroutine has, returns that of the log before the open transaction.
+	GetOwnership func() *split.Ownership
 	// GetSlots returns the owners of the slots. If it is nil or returns nil, Shard owns all.
 	GetSlots func() *hashslot.Map
 	// MaxBacklogSize is the size in bytes of unsettled entries, without their memos, at which a channel refuses payments. It defaults to DefaultMaxBacklogSize.

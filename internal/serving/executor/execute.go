@@ -108,7 +108,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 // hasValidCommittedRead reports whether the replies that AddCommittedRead has put into group may be sent. They are
 // outdated in another epoch, and if an earlier read of the stream has been executed again on a later state.
 func (p *pipeline) hasValidCommittedRead(group *Group) bool {
-	return group.readEpoch == p.epoch && group.Stream.lastSeen.Compare(gtid.GTID{Epoch: p.epoch, Sequence: group.readSequence}) <= 0
+	return group.readEpoch == p.epoch && !p.hasMovedCall(group) && group.Stream.lastSeen.Compare(gtid.GTID{Epoch: p.epoch, Sequence: group.readSequence}) <= 0
 }
 
 // sealWithin cuts a frame after the first executedCount requests of group, which
@@ -133,6 +133,10 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	}
 	if group.Stream.isResumable.Load() && group.FollowsRefusal() {
 		group.addUnexecuted(request.call, ReasonFollowsRefusal)
+		return true
+	}
+	if p.progress.Ownership.Excludes(request.call.Slot()) {
+		group.addUnexecuted(request.call, ReasonMoved)
 		return true
 	}
 	if request.call.IsWrite() && !p.admitWrite(group, request.call) {

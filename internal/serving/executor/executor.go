@@ -55,6 +55,8 @@ type Replicator interface {
 	// ProposeControlFrame appends the frame that Progress.NeedsControlFrame
 	// announces, which takes the one sequence first.
 	ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error
+	// ProposeFork is the same for Progress.NeedsFork. With a refusal, the reason why the shard cannot split now, it has no effect.
+	ProposeFork(epoch gtid.Epoch, first gtid.Sequence, refusal error) error
 	// RequestConfirmation starts a round that confirms epoch (C5).
 	RequestConfirmation(epoch gtid.Epoch) (round uint64, err error)
 	// ReadPayloads returns the payloads of the log's transaction frames in (after, last].

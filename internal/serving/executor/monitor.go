@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 )
 
 // monitor holds what the node last reported, and wakes those who wait for it.
@@ -19,6 +20,8 @@ type monitor struct {
 	// needsApplied is set while the executor waits for storage to advance.
 	needsApplied   atomic.Bool
 	applyRequested wakeup.Signal
+	// committedOwnership is that of progress.
+	committedOwnership atomic.Pointer[split.Ownership]
 
 	mutex    sync.Mutex
 	progress shard.Progress
@@ -48,6 +51,7 @@ func (e *Executor) Observe(progress shard.Progress) {
 	m.mutex.Lock()
 	previous := m.progress
 	m.progress = progress
+	e.ObserveOwnership(progress.CommittedOwnership)
 	if previous.LeaderEpoch != 0 && previous.LeaderEpoch != progress.LeaderEpoch {
 		m.finalProgress = previous
 	}

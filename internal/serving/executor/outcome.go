@@ -27,6 +27,8 @@ const (
 	// ReasonOtherPrimary applies to a whole group that another node can execute in its place.
 	// Its stream is suspended until the owner calls Stream.EndSuspension.
 	ReasonOtherPrimary Reason = "other_primary"
+	// ReasonMoved means that a committed fork has given the request's slot to another shard. Later requests of the stream still run.
+	ReasonMoved Reason = "moved"
 	// ReasonNoPrimary means that this node cannot commit.
 	ReasonNoPrimary Reason = "no_primary"
 	// ReasonOverload means that the request has waited too long for its turn.
@@ -72,6 +74,8 @@ type diskFullError struct{ error }
 func NewFailure(call *command.Call, err error) Failure {
 	failure := Failure{Call: call, Outcome: NotExecuted, Reason: ReasonStorage, Err: err}
 	switch {
+	case errors.Is(err, errMoved):
+		failure.Reason, failure.Err = ReasonMoved, nil
 	case errors.As(err, new(diskFullError)):
 		failure.Reason = ReasonDiskFull
 	case errors.As(err, new(*command.ChannelError)):

@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
@@ -106,6 +107,9 @@ func (p *pipeline) step() (hasMore bool) {
 	p.proposeHorizons()
 	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
 		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
+	}
+	if p.progress.NeedsFork {
+		p.proposeFork()
 	}
 	p.delaysLargeRequests.Store(len(p.deferred.groups) > 0 || p.background.isActive())
 	p.monitor.needsApplied.Store(len(p.unresolved) > 0 ||
@@ -205,7 +209,9 @@ func (p *pipeline) updateOverlay() {
 	if p.overlay = p.loadOverlay(); p.overlay == nil {
 		return
 	}
-	p.interpreter = command.NewInterpreter(p.settings)
+	settings := p.settings
+	settings.GetOwnership = func() *split.Ownership { return p.progress.Ownership }
+	p.interpreter = command.NewInterpreter(settings)
 	p.inheritedSequence.Store(uint64(p.controlFrames.trim(p.last)))
 	p.servingEpoch.Store(uint64(p.epoch))
 }
@@ -264,7 +270,7 @@ func (p *pipeline) getTimeout() time.Duration {
 	switch {
 	case len(p.open.groups) > 0:
 		return max(p.getSealDelay(), 1)
-	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame:
+	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork:
 		return timeoutCheckInterval
 	default:
 		return 0

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,9 @@ var errNotSmall = errors.New("read is not small")
 // ReadCommitted runs a read-only call on one committed prefix, on the caller's
 // goroutine. It grows reservation to cover replies. On an error, replies is unchanged.
 func (e *Executor) ReadCommitted(call *command.Call, replies *resp.Writer, reservation *memorybudget.Reservation) error {
-	return e.readWithGuard(call, replies, func() error { return reservation.Grow(len(replies.Buffer), true) })
+	return e.readWithGuard(call, replies, func() error {
+		return cmp.Or(e.checkCommittedOwner(call), reservation.Grow(len(replies.Buffer), true))
+	})
 }
 
 // AddCommittedRead is like Add, but runs the read-only call at once on committed

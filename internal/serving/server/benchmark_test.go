@@ -51,6 +51,8 @@ func (n *nullNode) Propose(_ gtid.Epoch, _ gtid.Sequence, count int, _ []byte) e
 	return nil
 }
 
+func (n *nullNode) ProposeFork(gtid.Epoch, gtid.Sequence, error) error { return shard.ErrNotPrimary }
+
 func (n *nullNode) ProposeControlFrame(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
 
 func (n *nullNode) ReadPayloads(_, _ gtid.Sequence, _ int) ([][]byte, error) { return nil, nil }

@@ -88,6 +88,8 @@ func (r *refuser) writeFailure(replies *resp.Writer, failure executor.Failure) {
 	switch reply := refusals[failure.Reason]; {
 	case failure.Outcome == executor.Uncertain:
 		r.writeRefusal(replies, failure.Call, refusalUncertain)
+	case failure.Reason == executor.ReasonMoved:
+		r.writeMoved(replies, failure.Call, r.server.options.Routes())
 	case failure.Err != nil:
 		reply.text = r.server.describeError(failure)
 		r.writeRefusal(replies, failure.Call, reply)

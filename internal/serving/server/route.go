@@ -3,10 +3,8 @@ package server
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"time"
 
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
@@ -20,7 +18,7 @@ import (
 // tokenTimeout is how long READAFTER waits for its token.
 const tokenTimeout = time.Second
 
-// currencyPollInterval paces the wait of checkMayDeny.
+// currencyPollInterval paces waitUntilCurrent.
 const currencyPollInterval = 5 * time.Millisecond
 
 // router decides where a connection's calls run: on another shard, on this
@@ -78,7 +76,7 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
 	token, hasToken := call.ReadAfter()
-	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || hasToken && !r.waitForToken(token, receivedAt) {
+	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || hasToken && !r.waitForToken(call, token, receivedAt) {
 		call.RecordRefusal()
 		return
 	}
@@ -187,23 +185,22 @@ func (r *router) checkSlot(call *command.Call) bool {
 	if shard == r.server.options.Shard {
 		return true
 	}
-	r.server.options.VerifyRoutes()
-	r.pipeline.refuser.recordRefusal(call)
-	if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
-		r.server.writeRedirect(r.replies, slot, primary.ClientAddress)
-	} else {
-		r.pipeline.refuser.writeRefusal(r.replies, call, refusal{"no_primary", errorcode.Unavailable, fmt.Sprintf("shard=%d has no published primary", shard)})
+	if r.waitForFork(routes, shard) {
+		return r.checkSlot(call)
 	}
+	r.pipeline.refuser.writeMoved(r.replies, call, routes)
 	return false
 }
 
 // waitForToken reports whether the engine holds token's transaction within
 // tokenTimeout of receivedAt, and otherwise replies (P3).
-func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
+func (r *router) waitForToken(call *command.Call, token gtid.Token, receivedAt time.Time) bool {
 	options := &r.server.options
 	if token.Shard != options.Shard {
-		r.refuse("token", errorcode.Generic, "token=%s is not from the key's shard=%d", token, options.Shard)
-		return false
+		var isValid bool
+		if token.GTID, isValid = r.translateToken(call, token, receivedAt); !isValid {
+			return false
+		}
 	}
 	history := r.getView().history
 	if history.MayContain(token.GTID) && !history.IsAmbiguous(token.GTID) {
@@ -242,13 +239,8 @@ func (r *router) checkMayDeny(id gtid.GTID, receivedAt time.Time) bool {
 	if id.Epoch.Generation() <= last.Epoch.Generation() {
 		return true
 	}
-	r.pipeline.detach()
-	ctx, cancel := context.WithDeadline(r.ctx, receivedAt.Add(tokenTimeout))
-	defer cancel()
-	for isWaiting := true; isWaiting; isWaiting = wakeup.Sleep(ctx, currencyPollInterval) {
-		if progress := r.server.executor.Progress(); progress.Readable && !progress.CurrentAt.Before(receivedAt) {
-			return true
-		}
+	if r.waitUntilCurrent(receivedAt) {
+		return true
 	}
 	r.refuse("stale", errorcode.Stale, "gtid=%s may follow a forced failover that this node has missed; applied_gtid=%s", id, last)
 	return false

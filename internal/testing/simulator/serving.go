@@ -236,6 +236,11 @@ func (s *server) proposeFrame(header frame.Header, first gtid.Sequence, payload 
 	return s.replica.Propose(frame.Build(last, header, payload))
 }
 
+// ProposeFork implements executor.Replicator.
+func (s *server) ProposeFork(epoch gtid.Epoch, first gtid.Sequence, refusal error) error {
+	return s.replica.ProposeFork(epoch, first, refusal)
+}
+
 // ProposeControlFrame implements executor.Replicator.
 func (s *server) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error {
 	return s.replica.ProposeControlFrame(epoch, first)

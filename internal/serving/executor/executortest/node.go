@@ -167,6 +167,9 @@ func (n *Node) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error {
 	return n.Propose(epoch, first, 1, nil)
 }
 
+// ProposeFork implements executor.Replicator.
+func (n *Node) ProposeFork(gtid.Epoch, gtid.Sequence, error) error { return shard.ErrNotPrimary }
+
 // ProposeControlFrame implements executor.Replicator.
 func (n *Node) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error {
 	n.Update(func(progress *shard.Progress) { progress.NeedsControlFrame = false })
