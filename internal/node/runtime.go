@@ -149,7 +149,8 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	})
 	r.executor = executor.New(executor.Options{
 		Shard: h.spec.Shard, Engine: d.engine, Replicator: r, ShardClock: h.shardClock, CheckSpace: r.checkSpace,
-		GetSlots: h.getSlots, OnEntries: func(epoch gtid.Epoch, entries []channel.Queued) { r.channels.HandleEntries(epoch, entries) },
+		GetSlots: h.getSlots, GetPublishedEpoch: func(shard int) gtid.Epoch { return h.routes.Load().GetPublishedEpoch(shard) },
+		OnEntries:         func(epoch gtid.Epoch, entries []channel.Queued) { r.channels.HandleEntries(epoch, entries) },
 		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7,
 		BatchInterval:     settings.FrameInterval, Registerer: r.registry,
 	})

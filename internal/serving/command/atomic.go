@@ -144,7 +144,7 @@ type paymentCheck struct {
 }
 
 func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err error) {
-	firstPaidIndex, hasUnpaid := -1, false
+	firstPaidIndex, hasUnpaid, hasSeveralRequests := -1, false, false
 	for index, command := range commands {
 		if !command.HasPayment() {
 			continue
@@ -160,9 +160,16 @@ func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err err
 			hasUnpaid = true
 		case firstPaidIndex < 0:
 			firstPaidIndex, check.paidAt = index, state.paidAt
-		case state.paidAt.Compare(check.paidAt) > 0:
-			check.paidAt = state.paidAt
+		case state.paidAt != check.paidAt:
+			if hasSeveralRequests = true; state.paidAt.Compare(check.paidAt) > 0 {
+				check.paidAt = state.paidAt
+			}
 		}
+	}
+	// A reply of "pending" would promise one outcome for all.
+	if hasSeveralRequests && check.isPending && !check.isRestored && !hasUnpaid {
+		check.refusal = newReplyError("CONFLICT index=%d separate requests have made these payments, and some are still pending; nothing was changed", firstPaidIndex)
+		return check, nil
 	}
 	if check.isDuplicate = firstPaidIndex >= 0 && !hasUnpaid; firstPaidIndex >= 0 && hasUnpaid {
 		check.refusal = newReplyError("CONFLICT index=%d this payment was made by another request, but not all the others were; nothing was changed", firstPaidIndex)

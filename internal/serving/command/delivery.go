@@ -20,6 +20,9 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		flags = flagsAlwaysAccepted
 	}
 	call := newChannelCall("cascade.deliver", flags, func(e *execution, result *ChannelResult) error {
+		if result.Err = e.primary.GetPublishedEpoch.CheckPeer(e.primary.Shard, e.gtid.Epoch, delivery.Source, delivery.SourceEpoch); result.Err != nil {
+			return nil
+		}
 		head, err := readInbound(e.reader, delivery.ID)
 		if err != nil {
 			return err

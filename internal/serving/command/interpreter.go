@@ -91,6 +91,8 @@ type Settings struct {
 	GetOwnership func() *split.Ownership
 	// GetSlots returns the owners of the slots. If it is nil or returns nil, Shard owns all.
 	GetSlots func() *hashslot.Map
+	// GetPublishedEpoch may be nil.
+	GetPublishedEpoch channel.PublishedEpochs
 	// MaxBacklogSize is the size in bytes of unsettled entries, without their memos, at which a channel refuses payments. It defaults to DefaultMaxBacklogSize.
 	MaxBacklogSize int
 }

@@ -84,8 +84,8 @@ func (s *Service) receiveDeliveries(id channel.ID, caller peerIdentity, reader *
 // beginDelivery adds a task, for which Run waits, unless the service has stopped.
 func (s *Service) beginDelivery(delivery *channel.Delivery) (isAdded bool) {
 	s.update(func() {
-		if s.term != nil && !delivery.IsStopped {
-			s.term.deliveredAt[delivery.Source] = s.getUptime()
+		if s.term != nil {
+			s.term.dispatcher.ObserveDelivery(delivery)
 		}
 		if isAdded = !s.isStopped; isAdded {
 			s.tasks.Add(1)

@@ -67,8 +67,6 @@ type term struct {
 	// ledAt is when the node was last seen to lead epoch.
 	ledAt        time.Duration
 	destinations map[int]*destination
-	// deliveredAt holds when each source shard last delivered on a channel that it held to be open.
-	deliveredAt map[int]time.Duration
 }
 
 // New returns a Service that lasts until ctx ends.
@@ -128,9 +126,12 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 		return nil
 	}
 	s.endTerm()
-	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}, deliveredAt: map[int]time.Duration{}}
+	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
-	t.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: s.options.Shard, Epoch: epoch, GetShardCount: s.getShardCount, Effects: t})
+	t.dispatcher = outbox.NewDispatcher(outbox.Options{
+		Shard: s.options.Shard, Epoch: epoch, GetShardCount: s.getShardCount, Effects: t,
+		GetPublishedEpoch: func(shard int) gtid.Epoch { return s.options.GetRoutes().GetPublishedEpoch(shard) },
+	})
 	s.term = t
 	s.tasks.Go(t.run)
 	return t
@@ -239,30 +240,16 @@ func (s *Service) GetReport() (report channel.Report) {
 	return report
 }
 
-// MeasureDisagreement returns how long ago the ends of all channels of state that have entries last agreed. It returns
-// false if this primary has not seen some agree. The other end may have lost whatever this shard has journaled since.
+// MeasureDisagreement returns the age of outbox.Dispatcher.GetAgreementTime.
 func (s *Service) MeasureDisagreement(state channel.State) (age time.Duration, isKnown bool) {
 	s.update(func() {
+		var dispatcher *outbox.Dispatcher
+		if s.term != nil {
+			dispatcher = s.term.dispatcher
+		}
 		now := s.getUptime()
-		isKnown = true
-		addTime := func(agreedAt time.Duration, hasAgreed bool) {
-			age, isKnown = max(age, now-agreedAt), isKnown && hasAgreed
-		}
-		for _, end := range state.Outbound {
-			if end.Sent.Number > 0 && s.term == nil {
-				isKnown = false
-			} else if end.Sent.Number > 0 {
-				addTime(s.term.dispatcher.GetAgreementTime(end.Destination))
-			}
-		}
-		for _, end := range state.Inbound {
-			if end.Applied.Number > 0 && s.term == nil {
-				isKnown = false
-			} else if end.Applied.Number > 0 {
-				deliveredAt, hasDelivered := s.term.deliveredAt[end.Source]
-				addTime(deliveredAt, hasDelivered)
-			}
-		}
+		agreedAt, hasAgreed := dispatcher.GetAgreementTime(state, now)
+		age, isKnown = now-agreedAt, hasAgreed
 	})
 	return age, isKnown
 }

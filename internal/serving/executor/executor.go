@@ -91,9 +91,10 @@ type Options struct {
 	BatchInterval time.Duration
 	// CheckSpace, if set, returns an error while the disk is too full for more data. It must be cheap.
 	CheckSpace func() error
-	// GetSlots and MaxBacklogSize are those of command.Settings.
-	GetSlots       func() *hashslot.Map
-	MaxBacklogSize int
+	// GetSlots, GetPublishedEpoch and MaxBacklogSize are those of command.Settings.
+	GetPublishedEpoch channel.PublishedEpochs
+	GetSlots          func() *hashslot.Map
+	MaxBacklogSize    int
 	// OnEntries, if set, takes the entries that a frame of epoch has added to the outbox, once it has
 	// committed and before its groups complete. It may keep them, and must not block.
 	OnEntries func(epoch gtid.Epoch, entries []channel.Queued)
@@ -190,7 +191,7 @@ func New(options Options) *Executor {
 	return &Executor{
 		settings: command.Settings{
 			Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace,
-			GetSlots: options.GetSlots, MaxBacklogSize: options.MaxBacklogSize,
+			GetSlots: options.GetSlots, GetPublishedEpoch: options.GetPublishedEpoch, MaxBacklogSize: options.MaxBacklogSize,
 			GetHistory: func() gtid.Set { return options.Engine.Applied().History },
 		},
 		engine:           options.Engine,

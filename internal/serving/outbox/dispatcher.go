@@ -34,7 +34,9 @@ type Options struct {
 	// Epoch is the one that this node leads.
 	Epoch         gtid.Epoch
 	GetShardCount func() int
-	Effects       Effects
+	// GetPublishedEpoch may be nil.
+	GetPublishedEpoch channel.PublishedEpochs
+	Effects           Effects
 }
 
 // Dispatcher serves one epoch of a primary. It is not safe for concurrent use. It may outlast the
@@ -54,11 +56,14 @@ type Dispatcher struct {
 
 	waiters    []*Waiter
 	groupWaits map[uint64][]wait
+
+	// deliveredAt holds when each source shard last delivered on a channel that it held to be open.
+	deliveredAt map[int]time.Duration
 }
 
 // NewDispatcher returns a Dispatcher that does nothing before its first Tick.
 func NewDispatcher(options Options) *Dispatcher {
-	return &Dispatcher{options: options, groupWaits: map[uint64][]wait{}}
+	return &Dispatcher{options: options, groupWaits: map[uint64][]wait{}, deliveredAt: map[int]time.Duration{}}
 }
 
 // Tick advances the dispatcher's clock to now, which is from any fixed origin.
@@ -90,6 +95,9 @@ func (d *Dispatcher) HandleEntries(entries []channel.Queued) {
 // HandleReceipt takes the answer to a delivery. It ignores one for another dispatcher.
 func (d *Dispatcher) HandleReceipt(receipt channel.Receipt) {
 	if receipt.SourceEpoch == d.options.Epoch && receipt.Source == d.options.Shard && receipt.Destination != d.options.Shard && receipt.Destination < len(d.channels) {
+		if err := d.options.GetPublishedEpoch.CheckPeer(receipt.Source, receipt.SourceEpoch, receipt.Destination, receipt.CreditedAt.Epoch); err != nil && receipt.Refusal == "" {
+			receipt = receipt.Refuse(err.Error())
+		}
 		d.getSender(receipt.Destination).handleReceipt(receipt)
 	}
 }
@@ -104,12 +112,6 @@ func (d *Dispatcher) HandleReconnect(destination int) {
 // IsUnconfirmed reports whether the channel to destination is known to wait for its first receipt.
 func (d *Dispatcher) IsUnconfirmed(destination int) bool {
 	return destination != d.options.Shard && d.getSender(destination).head.Stop == channel.StopUnconfirmed
-}
-
-// GetAgreementTime returns when this dispatcher last found the ends of the channel to destination to agree.
-func (d *Dispatcher) GetAgreementTime(destination int) (agreedAt time.Duration, hasAgreed bool) {
-	s := d.getSender(destination)
-	return s.agreedAt, s.hasAgreed
 }
 
 // GetReport describes what waits.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,6 +33,10 @@ type cluster struct {
 	// isLost, if set, drops a delivery, and isReceiptLost its receipt.
 	isLost, isReceiptLost func(channel.Delivery) bool
 	maxBacklogSize        int
+	// getReceiver, if set, returns the primary to which sender delivers, or nil to drop the delivery.
+	getReceiver func(sender *testShard, destination int) *testShard
+	// replaced holds former primaries that keep running.
+	replaced []*testShard
 }
 
 // testShard is a shard's primary, and implements outbox.Effects.
@@ -43,7 +48,11 @@ type testShard struct {
 	dispatcher *outbox.Dispatcher
 	// isStalled keeps the dispatcher's calls from committing.
 	isStalled bool
+	// publishedEpochs is the node's copy of the routes, by shard.
+	publishedEpochs map[int]gtid.Epoch
 }
+
+func (s *testShard) getPublishedEpoch(shard int) gtid.Epoch { return s.publishedEpochs[shard] }
 
 // newCluster opens the account "a" with 100 under each tag, and waits until the channels are open.
 func newCluster(t *testing.T) *cluster {
@@ -64,8 +73,9 @@ func (c *cluster) startEpoch(index int, store *commandtest.Store, history gtid.S
 	slots := hashslot.NewEvenMap(shardCount)
 	store.Configure(command.Settings{
 		Shard: index, GetSlots: func() *hashslot.Map { return slots }, GetHistory: func() gtid.Set { return s.history }, MaxBacklogSize: c.maxBacklogSize,
+		GetPublishedEpoch: s.getPublishedEpoch,
 	})
-	s.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: index, Epoch: epoch, GetShardCount: slots.ShardCount, Effects: s})
+	s.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: index, Epoch: epoch, GetShardCount: slots.ShardCount, GetPublishedEpoch: s.getPublishedEpoch, Effects: s})
 	if previous := c.shards[index]; previous != nil {
 		previous.isStalled = true
 	}
@@ -108,21 +118,29 @@ func (s *testShard) Execute(call *command.Call, done func(isCommitted bool)) {
 func (s *testShard) Send(delivery channel.Delivery) {
 	c := s.cluster
 	c.schedule(func() {
-		if c.isLost != nil && c.isLost(delivery) {
+		receiver := c.shards[delivery.Destination]
+		if c.getReceiver != nil {
+			receiver = c.getReceiver(s, delivery.Destination)
+		}
+		if receiver == nil || c.isLost != nil && c.isLost(delivery) {
 			return
 		}
-		if receipt := c.deliver(delivery); c.isReceiptLost == nil || !c.isReceiptLost(delivery) {
+		if receipt := receiver.receive(delivery); c.isReceiptLost == nil || !c.isReceiptLost(delivery) {
 			c.schedule(func() { s.dispatcher.HandleReceipt(receipt) })
 		}
 	})
 }
 
 func (c *cluster) deliver(delivery channel.Delivery) channel.Receipt {
+	return c.shards[delivery.Destination].receive(delivery)
+}
+
+func (s *testShard) receive(delivery channel.Delivery) channel.Receipt {
 	call, err := command.NewDeliveryCall(delivery)
 	if err != nil {
-		c.Fatal(err)
+		s.cluster.Fatal(err)
 	}
-	c.shards[delivery.Destination].commit(call)
+	s.commit(call)
 	return call.GetReceipt(delivery.Header, nil)
 }
 
@@ -130,7 +148,7 @@ func (c *cluster) schedule(event func()) { c.events = append(c.events, event) }
 
 func (c *cluster) run(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += outbox.TickInterval {
-		for _, s := range c.shards {
+		for _, s := range slices.Concat(c.shards[:], c.replaced) {
 			s.dispatcher.Tick(c.now)
 		}
 		for count := 0; len(c.events) > 0; count++ {

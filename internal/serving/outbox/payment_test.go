@@ -290,3 +290,16 @@ func TestLoneLegNeedsNoPromise(t *testing.T) {
 		t.Fatalf("outbound=%+v, expected one entry for each payment", outbound)
 	}
 }
+
+func TestAtomicOfPendingPaymentsOfSeparateRequestsConflicts(t *testing.T) {
+	c := newCluster(t)
+	legs := []string{"TRANSFER {0}paid {0}a {2}a 1", "TRANSFER {0}refunded {0}a {1}unknown 2"}
+	c.isLost = dropTo(1)
+	c.expect(legs[0], "*3 ok @0 @2")
+	c.expect(legs[1], "*2 pending @0")
+	c.expect(formatAtomic("both", legs...), "-CONFLICT ...")
+	c.isLost = nil
+	c.run(5 * time.Second)
+	c.expect(formatAtomic("both", legs...), "-CONFLICT ...")
+	c.expectBalances(99, 100, 100, 101)
+}

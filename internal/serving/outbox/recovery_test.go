@@ -400,12 +400,12 @@ func TestAgreementTimeStandsStillUntilTheRepair(t *testing.T) {
 	forceFailover()
 	lostAt := c.now
 	c.run(time.Minute)
-	if agreedAt, hasAgreed := c.shards[0].dispatcher.GetAgreementTime(1); !hasAgreed || agreedAt > lostAt {
+	if agreedAt, hasAgreed := c.shards[0].dispatcher.GetAgreementTime(c.readChannels(0), c.now); !hasAgreed || agreedAt > lostAt {
 		t.Fatalf("agreed_at=%v has_agreed=%t, expected a time before lost_at=%v", agreedAt, hasAgreed, lostAt)
 	}
 	c.repair(1)
 	c.run(time.Second)
-	if agreedAt, _ := c.shards[0].dispatcher.GetAgreementTime(1); agreedAt < c.now-time.Second {
+	if agreedAt, _ := c.shards[0].dispatcher.GetAgreementTime(c.readChannels(0), c.now); agreedAt < c.now-time.Second {
 		t.Fatalf("agreed_at=%v after the repair at %v", agreedAt, c.now-time.Second)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
@@ -24,11 +23,11 @@ type cluster struct {
 
 	// minClockOffset and maxClockOffset are the extremes of any node so far.
 	minClockOffset, maxClockOffset time.Duration
-	// hasUnknownFrameTime is true once an epoch has started on a log that lacks its own last frame, as right after a snapshot.
-	hasUnknownFrameTime bool
-	// hasFalseConfirmation marks a channel whose recovered source has got a receipt from voters that a forced failover had replaced.
-	// They were confirmed to be stopped, so the ends may diverge for good (docs/guarantees.md).
-	hasFalseConfirmation map[channel.ID]bool
+	// unorderedTimes lists the frame times at which a cut need not be consistent.
+	unorderedTimes []timeRange
+	routes         map[*node]*cachedRoutes
+	// lastHeardAt holds when a shard last got a message from each history of another.
+	lastHeardAt map[listener]time.Duration
 
 	links  shardLinks
 	payers payers
@@ -56,6 +55,10 @@ func RunLosses(seed uint64, trace io.Writer) (Statistics, error) {
 	if c.drawChance(0.15) { // Most repairs would find their journals expired.
 		c.payers.retention = drawMilliseconds(c.random, 1000, 5000)
 	}
+	return c.runLosses()
+}
+
+func (c *cluster) runLosses() (Statistics, error) {
 	return c.runShards(c.drawShardCount(), func(config config) func() {
 		if len(c.shards) == 0 || c.drawChance(0.4) {
 			config.voterCount, config.rule, config.minAckSetSize = 5, durability.Majority, 2
@@ -103,7 +106,7 @@ func newCluster(e *environment) *cluster {
 	time.Sleep(time.Until(startTime))
 	e.advanceClock = time.Sleep
 	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3), maxBacklogSize: drawElement(e.random, 0, 0, 0, 500)}
-	c.hasFalseConfirmation = map[channel.ID]bool{}
+	c.routes, c.lastHeardAt = map[*node]*cachedRoutes{}, map[listener]time.Duration{}
 	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c, atomicShare: 0.25}
 	return c
 }

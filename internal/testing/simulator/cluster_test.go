@@ -33,7 +33,7 @@ func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, erro
 			t.Errorf("no seed reached %s", name)
 		}
 	}
-	if count := totals["blocked_cluster"] + totals["unmarked_rollback"] + totals["expired_journal"] + totals["diverged_by_false_confirmation"]; count > totals["seeds"]/5 {
+	if count := totals["blocked_cluster"] + totals["unmarked_rollback"] + totals["expired_journal"]; count > totals["seeds"]/5 {
 		t.Errorf("count=%d of seed_count=%d were blocked or ended early, expected at most a fifth", count, totals["seeds"])
 	}
 }
@@ -50,15 +50,12 @@ func TestLossSeeds(t *testing.T) {
 }
 
 func TestGroupLossSeeds(t *testing.T) {
-	run := func(seed uint64, trace io.Writer) (Statistics, error) {
-		statistics, err := RunGroupLosses(seed, trace)
-		// A known failure: see TestGroupIsPaidOnceIfReplacedVotersOfBothShardsKeepRunning.
-		if seed == refundedAndCreditedSeed && isRefundedAndCredited(err) {
-			return Statistics{"known_failure": 1}, nil
-		}
-		return statistics, err
-	}
-	runClusterSeeds(t, run, "repaired_lost_debit", "repaired_lost_credit", "refunded_leg")
+	runClusterSeeds(t, RunGroupLosses, "repaired_lost_debit", "repaired_lost_credit", "refunded_leg")
+}
+
+func TestRetentionLossSeeds(t *testing.T) {
+	t.Parallel()
+	runClusterSeeds(t, RunRetentionLosses, "repaired_lost_debit", "repaired_lost_credit", "expiry_by_agreement", "reply_expired")
 }
 
 func TestClusterSeedReplaysExactly(t *testing.T) {

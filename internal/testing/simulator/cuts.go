@@ -19,7 +19,25 @@ func (c *cluster) recordClockOffset(n *node) {
 
 // hasOrderedFrameTimes reports whether the conditions hold under which docs/backup.md promises that a cut by time is consistent.
 func (c *cluster) hasOrderedFrameTimes() bool {
-	return c.maxClockOffset-c.minClockOffset < shardclock.MaxHybridLead && !c.hasUnknownFrameTime
+	return c.maxClockOffset-c.minClockOffset < shardclock.MaxHybridLead
+}
+
+// timeRange holds the frame times from first to last, both included.
+type timeRange struct{ first, last time.Time }
+
+// isUnordered reports whether an epoch has started before frameTime, on a log whose last frame it could not read and is later.
+func (c *cluster) isUnordered(frameTime time.Time) bool {
+	return slices.ContainsFunc(c.unorderedTimes, func(r timeRange) bool { return !frameTime.Before(r.first) && !frameTime.After(r.last) })
+}
+
+// findLatestFrameTime returns the highest time of the frames up to position.
+func (s *simulation) findLatestFrameTime(position gtid.Position) (latest time.Time) {
+	for ; position.Sequence > 0; position = s.checker.previous[position] {
+		if f := s.clusterShard.frames[position].Frame; f != nil && f.Time().After(latest) {
+			latest = f.Time()
+		}
+	}
+	return latest
 }
 
 // checkFrameTimes checks that the frames up to any time are a prefix of their shard's history.
@@ -34,7 +52,7 @@ func (l *ledger) checkFrameTimes() {
 			if f == nil {
 				continue
 			}
-			if f.Time().Before(previous) {
+			if f.Time().Before(previous) && !l.isUnordered(f.Time()) {
 				l.failf("time-cut", "frame=%s of shard=%d is %s older than its predecessor", position, shardIndex, previous.Sub(f.Time()))
 			}
 			previous = f.Time()
@@ -74,6 +92,10 @@ func (l *ledger) checkCutsBy(check string, getTime func(*simulation, frame.Frame
 	cut := make([]shardState, len(l.shards))
 	for index, next := range steps {
 		if cut[next.shardIndex] = l.readShardState(next.shardIndex, next.position); index+1 == len(steps) || steps[index+1].time > next.time {
+			if check == "time-cut" && l.isUnordered(startTime.Add(next.time)) {
+				l.statistics["unordered_cut"]++
+				continue
+			}
 			l.checkCut(check, cut)
 			l.statistics["checked_cut"]++
 		}
@@ -95,13 +117,17 @@ func (l *ledger) readLastCut() (cut []shardState) {
 	return cut
 }
 
-func (l *ledger) readShardState(shardIndex int, position gtid.Position) shardState {
-	contents := l.shards[shardIndex].findDatabase(position)
-	channels, err := command.ReadChannels(contents)
+func (s *simulation) readChannelsAt(position gtid.Position) channel.State {
+	channels, err := command.ReadChannels(s.findDatabase(position))
 	if err != nil {
 		panic(err)
 	}
-	state := shardState{position: position, channels: channels}
+	return channels
+}
+
+func (l *ledger) readShardState(shardIndex int, position gtid.Position) shardState {
+	contents := l.shards[shardIndex].findDatabase(position)
+	state := shardState{position: position, channels: l.shards[shardIndex].readChannelsAt(position)}
 	for _, a := range l.payers.accounts {
 		if stored, exists := contents.keys.Get(a.key); exists {
 			value, _ := strconv.ParseInt(stored.value[1:], 10, 64) // readBalance has checked it.

@@ -34,6 +34,7 @@ func (s *server) getTerm(epoch gtid.Epoch) *term {
 	t := &term{server: s, epoch: epoch, ledAt: s.now}
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{
 		Shard: s.clusterShard.shardIndex, Epoch: epoch, GetShardCount: func() int { return s.getSlots().ShardCount() }, Effects: t,
+		GetPublishedEpoch: s.getPublishedEpoch,
 	})
 	s.term = t
 	s.schedule(0, t.tick)
@@ -127,13 +128,12 @@ func (s *server) receiveDelivery(delivery channel.Delivery, answer func(channel.
 		panic(err)
 	}
 	s.shardClock.ObserveHybrid(time.Unix(0, delivery.Time))
+	if s.recordMessage(delivery.Source, delivery.SourceEpoch); s.term != nil {
+		s.term.dispatcher.ObserveDelivery(&delivery)
+	}
 	s.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
 		receipt := call.GetReceipt(delivery.Header, err)
 		receipt.Time = s.shardClock.ReadHybrid().UnixNano()
-		c := s.clusterShard.cluster
-		if receipt.Refusal == "" && s.checker.findBranch(receipt.CreditedAt.Epoch) != s.checker.branch && c.shards[receipt.Source].checker.findBranch(receipt.SourceEpoch).firstEpoch > 0 {
-			c.hasFalseConfirmation[receipt.ID] = true
-		}
 		answer(receipt)
 	})
 }
@@ -145,6 +145,9 @@ func (t *term) receiveReceipt(receipt channel.Receipt) {
 	}
 	if t.shardClock.ObserveHybrid(time.Unix(0, receipt.Time)); !t.isCurrent() {
 		return
+	}
+	if receipt.Refusal == "" {
+		t.recordMessage(receipt.Destination, receipt.CreditedAt.Epoch)
 	}
 	// A stream that breaks and opens again has the same effect.
 	if t.dispatcher.HandleReceipt(receipt); t.drawChance(t.clusterShard.cluster.links.lossProbability) {

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -41,22 +40,4 @@ func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
 	}
 	runScenario(t, newScript(1), useOnlyVoters, useSteadyLoad)
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
-}
-
-// refundedAndCreditedSeed is the seed of RunGroupLosses for the test below.
-const refundedAndCreditedSeed = 245
-
-func isRefundedAndCredited(err error) bool {
-	violation, found := errors.AsType[*ViolationError](err)
-	return found && violation.Check == "exactly-once" && strings.Contains(err.Error(), "debit_count=1 credit_count=1 refund_count=1")
-}
-
-// Both shards have a forced failover with a false --confirm-stopped. The new source refunds a group that
-// the replaced destination has rejected, and the replaced source releases it to the new destination.
-func TestGroupIsPaidOnceIfReplacedVotersOfBothShardsKeepRunning(t *testing.T) {
-	_, err := addBubble(t, RunGroupLosses)(refundedAndCreditedSeed, nil)
-	if !isRefundedAndCredited(err) {
-		t.Fatalf("seed=%d has error=%v, expected a leg with a credit and a refund; if the bug is fixed, remove the seed's exception from TestGroupLossSeeds", refundedAndCreditedSeed, err)
-	}
-	t.Skipf("expected failure: %v", err)
 }

@@ -35,6 +35,8 @@ type payers struct {
 	atomicShare float64
 	// retention is 0 if no payment expires.
 	retention time.Duration
+	// keepsJournals makes ages count from the last agreement of the channels, as on a node. Otherwise payments expire sooner.
+	keepsJournals bool
 }
 
 // account is a key with a balance. A payee need not be opened in time.
@@ -179,6 +181,14 @@ func (p *payers) expirePayments() {
 	}
 	horizon := p.now - p.retention
 	p.links.transmitToShard(clientSide, p.random.IntN(len(p.shards)), func(s *server) {
+		horizon := horizon
+		if p.keepsJournals {
+			agreedAt, isKnown := s.getAgreementTime()
+			if horizon = agreedAt - p.retention; !isKnown {
+				return
+			}
+			p.statistics["expiry_by_agreement"]++
+		}
 		commitTimes := s.checker.findBranch(s.progress.LeaderEpoch).commitTimes
 		count, _ := slices.BinarySearch(commitTimes, horizon)
 		sequence := min(gtid.Sequence(max(count-1, 0)), s.storage.getApplied())

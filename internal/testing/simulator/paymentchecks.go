@@ -119,7 +119,7 @@ func (l *ledger) checkOrder(moved *leg) {
 		if len(m.debits) == 0 || !m.debits[0].precedes(effect) {
 			l.failf("conservation", "%s is paid at gtid=%s of shard=%d before any debit has committed", moved, effect.id, effect.shardIndex)
 		}
-		if debit := m.debits[0]; l.hasOrderedFrameTimes() && debit.shardIndex != effect.shardIndex && !debit.frame.Time().Before(effect.frame.Time()) {
+		if debit := m.debits[0]; l.hasOrderedFrameTimes() && debit.shardIndex != effect.shardIndex && !debit.frame.Time().Before(effect.frame.Time()) && !l.isUnordered(effect.frame.Time()) {
 			l.failf("time-cut", "a restore to time=%s has the credit of %s without its debit", effect.frame.Time().Sub(startTime), moved)
 		}
 	}

@@ -15,8 +15,6 @@ import (
 // errUnanswered means that a shard did not answer a request of `cascade reconcile`, which the operator then repeats.
 var errUnanswered = errors.New("the shard has not answered")
 
-var errFalseConfirmation = errors.New("the channel has diverged through a false --confirm-stopped")
-
 // reconcileDuringFaults is the script of an operator who audits the channels under load.
 func (c *cluster) reconcileDuringFaults(shouldRepair bool) {
 	for end := c.now + paymentDuration; c.now < end; c.runFor(c.drawDuration(0, 4*time.Second)) {
@@ -24,7 +22,7 @@ func (c *cluster) reconcileDuringFaults(shouldRepair bool) {
 	}
 }
 
-// reconcileAfterFaults repairs until an audit finds nothing. It returns false if expiry or a false confirmation has made that impossible.
+// reconcileAfterFaults repairs until an audit finds nothing. It returns false if expiry has made that impossible.
 func (c *cluster) reconcileAfterFaults() bool {
 	for deadline := c.now + settlementTimeout; ; c.runFor(time.Second) {
 		switch lossCount, err := c.reconcileChannels(true); {
@@ -32,9 +30,6 @@ func (c *cluster) reconcileAfterFaults() bool {
 			return true
 		case errors.Is(err, command.ErrJournalExpired) && c.payers.retention > 0:
 			c.statistics["expired_journal"]++
-			return false
-		case errors.Is(err, errFalseConfirmation):
-			c.statistics["diverged_by_false_confirmation"]++
 			return false
 		case c.now >= deadline:
 			c.failf("reconcile", "loss_count=%d remain after timeout=%s, with error=%v", lossCount, settlementTimeout, err)
@@ -62,9 +57,6 @@ func (c *cluster) reconcileChannels(shouldRepair bool) (lossCount int, err error
 			}
 			if auditErr == nil && cut.AwaitsReceipt() {
 				auditErr = errUnanswered
-			}
-			if errors.Is(auditErr, reconcile.ErrDiverged) && c.hasFalseConfirmation[id] {
-				auditErr = errFalseConfirmation
 			}
 			err = errors.Join(err, auditErr)
 		}
@@ -155,7 +147,11 @@ func (c *cluster) readChannels(shardIndex int) (channel.State, error) {
 // readJournal reads a few entries at a time, from the state that the shard has committed last.
 func (c *cluster) readJournal(unread reconcile.Range) ([]channel.Batch, error) {
 	s := c.shards[unread.GetShard()]
-	return command.ReadJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.IsInbound, unread.After, 512)
+	batches, err := command.ReadJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.IsInbound, unread.After, 512)
+	if errors.Is(err, command.ErrJournalExpired) && c.payers.keepsJournals {
+		c.checkJournalExpiry(unread)
+	}
+	return batches, err
 }
 
 // callShard repeats an idempotent request a few times, since it may reach a node that is not the primary.

@@ -60,7 +60,8 @@ func (p *process) recordFrame(f frame.Frame) {
 	p.clusterShard.frames[f.Position()] = builtFrame{f, p.now}
 	previous := f.Previous()
 	if isUnreadable := previous.Sequence == p.log.Base() || p.hasDamagedLog || p.checker.isForged[previous]; isUnreadable && previous.Epoch != 0 && previous.Epoch != f.Epoch() {
-		p.clusterShard.cluster.hasUnknownFrameTime = true
+		c := p.clusterShard.cluster
+		c.unorderedTimes = append(c.unorderedTimes, timeRange{f.Time(), p.findLatestFrameTime(previous)})
 	}
 }
 
@@ -88,7 +89,7 @@ func (p *process) startServer() {
 	s.executor = executor.New(executor.Options{
 		Shard: p.clusterShard.shardIndex, Engine: &s.engine, Replicator: s, ShardClock: p.shardClock,
 		RequiresTimedKeys: p.clusterShard.cluster.requiresTimedKeys, MaxBacklogSize: p.clusterShard.cluster.maxBacklogSize,
-		GetSlots: s.getSlots, OnEntries: s.handleEntries, CheckSpace: s.checkSpace,
+		GetSlots: s.getSlots, GetPublishedEpoch: s.getPublishedEpoch, OnEntries: s.handleEntries, CheckSpace: s.checkSpace,
 	})
 	p.server, s.stepper = s, s.executor.NewStepper()
 	s.schedule(s.drawDuration(0, clockSyncInterval), s.synchronizeClock)
