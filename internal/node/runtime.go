@@ -261,7 +261,9 @@ func (r *ReplicaRuntime) applyView() {
 // updatePeers must be called within a step.
 func (r *ReplicaRuntime) updatePeers(view *topology.ShardView) {
 	r.memberIDs = r.replica.ListMemberIDs()
-	r.transport.SetPeers(r.host.listPeers(view, r.memberIDs))
+	peers := r.host.listPeers(view, r.memberIDs)
+	r.host.addSplitPeers(peers)
+	r.transport.SetPeers(peers)
 }
 
 func (r *ReplicaRuntime) getCommit() gtid.Sequence { return gtid.Sequence(r.commit.Load()) }

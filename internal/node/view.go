@@ -149,6 +149,5 @@ func (h *Host) listPeers(view *topology.ShardView, memberIDs []string) map[strin
 			IsWarm:  spec.Role == shard.RoleVoter && view.Nodes[h.NodeID].Role == shard.RoleVoter,
 		}
 	}
-	h.addSplitPeers(peers)
 	return peers
 }
