@@ -17,9 +17,8 @@ import (
 func TestNodesRejoinAndTokensWorkAfterManyEpochs(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	token := gtid.Token{GTID: r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK).GTID}
-	write := r.WriteUnreplicatedTail()
+	write := r.WriteUnreplicatedTailToDisk()
 	primary := write.Primary
-	r.WaitForTailOnDisk(write)
 	r.Require(r.Kill(primary.ID, faulttest.Reader))
 	r.WaitForSuccessor(primary)
 	r.Require(r.Heal())
@@ -51,8 +50,7 @@ func TestInspectListsReplacedWritesOfPurgedFork(t *testing.T) {
 	options := configureCluster(shortenLog)
 	options.MemoSize = 3000
 	r := faulttest.Start(t, options)
-	write := r.WriteUnreplicatedTail()
-	r.WaitForTailOnDisk(write)
+	write := r.WriteUnreplicatedTailToDisk()
 	r.Require(r.Kill(write.Primary.ID))
 	r.WaitForSuccessor(write.Primary)
 	r.Require(r.Heal())
@@ -66,8 +64,8 @@ func TestInspectListsReplacedWritesOfPurgedFork(t *testing.T) {
 	r.Recover()
 
 	output := r.RunCommand("inspect", "--dir", r.Directory, "--shard", "0")
-	if !strings.Contains(output, write.Key) || strings.Contains(output, "undecided ") {
-		t.Errorf("inspect printed %.2000q, expected key=%s and nothing undecided", output, write.Key)
+	if hasKey, hasUndecided := strings.Contains(output, write.Key), strings.Contains(output, "undecided "); !hasKey || hasUndecided {
+		t.Errorf("inspect has_key=%t has_undecided=%t, expected key=%s and nothing undecided; it printed %.2000q", hasKey, hasUndecided, write.Key, output)
 	}
 	// A client's retry pays an excluded payment under another GTID.
 	payments, retriedCount := regexp.MustCompile(`put_record "([^"]*)".* gtid="([^"]*)"`).FindAllStringSubmatch(output, -1), 0

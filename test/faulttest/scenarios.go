@@ -25,15 +25,36 @@ const relayLag = 800 * time.Millisecond
 type TailWrite struct {
 	Primary Primary
 	Key     string
-	// Last is the end of the primary's log, which may still be only in its memory.
-	Last gtid.GTID
 	// Connection has the write's reply pending.
 	Connection redis.Conn
 }
 
 // WriteUnreplicatedTail cuts the primary off from the other voters and the store, and sends it a write.
-// It returns once the primary's log has writes that no other node can get.
-func (r *Run) WriteUnreplicatedTail() (write TailWrite) {
+// It returns once the primary's log has writes that no other node can get. Those may be only in its memory, and precede the write.
+func (r *Run) WriteUnreplicatedTail() TailWrite {
+	r.t.Helper()
+	return r.writeTail(func(TailWrite, gtid.Sequence) bool { return true })
+}
+
+// WriteUnreplicatedTailToDisk is WriteUnreplicatedTail that returns once the primary's log files have the write itself, so that a kill leaves it there.
+func (r *Run) WriteUnreplicatedTailToDisk() TailWrite {
+	r.t.Helper()
+	return r.writeTail(func(write TailWrite, after gtid.Sequence) (found bool) {
+		directory, err := inspect.Open(datadir.Layout{FS: vfs.Default, Path: r.GetNode(write.Primary.ID).DataDirectory})
+		r.Require(err)
+		if directory.Summary.History.Last().Sequence <= after {
+			return false
+		}
+		r.Require(directory.Visit(inspect.SourceLog, inspect.Filter{First: after + 1, Key: []byte(write.Key)}, func(inspect.Transaction) error {
+			found = true
+			return nil
+		}))
+		return found
+	})
+}
+
+// writeTail passes to isComplete the sequence at which the log ended before the write.
+func (r *Run) writeTail(isComplete func(write TailWrite, after gtid.Sequence) bool) (write TailWrite) {
 	r.t.Helper()
 	r.WaitUntil("a primary extends its log inside a partition", func() bool {
 		primary := r.WaitForPrimary()
@@ -42,25 +63,14 @@ func (r *Run) WriteUnreplicatedTail() (write TailWrite) {
 		before := r.GetStatus(primary.ID).History.Last()
 		r.Require(errors.Join(write.Connection.Send("SET", write.Key, "unacknowledged"), write.Connection.Flush()))
 		for ctx := r.NewContext(time.Second); wakeup.Sleep(ctx, time.Millisecond); {
-			if status := r.GetStatus(primary.ID); status.Role == shard.RolePrimary && status.History.Last() != before {
-				write.Last = status.History.Last()
+			if status := r.GetStatus(primary.ID); status.Role == shard.RolePrimary && status.History.Last() != before && isComplete(write, before.Sequence) {
 				return true
 			}
 		}
-		r.Require(r.Heal(primary.ID)) // It was deposed before the partition.
+		r.Require(r.Heal(primary.ID)) // It was deposed before the partition, or before the write.
 		return false
 	})
 	return write
-}
-
-// WaitForTailOnDisk waits until the primary's log files have write.Last, so that a kill leaves a tail.
-func (r *Run) WaitForTailOnDisk(write TailWrite) {
-	r.t.Helper()
-	r.WaitUntil("the log files of "+write.Primary.ID+" have gtid="+write.Last.String(), func() bool {
-		directory, err := inspect.Open(datadir.Layout{FS: vfs.Default, Path: r.GetNode(write.Primary.ID).DataDirectory})
-		r.Require(err)
-		return directory.Summary.History.Contains(write.Last)
-	})
 }
 
 // PausePrimary pauses a primary with an unreplicated tail for duration. It expects
