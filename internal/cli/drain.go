@@ -23,7 +23,7 @@ func newUndrainCommand() *cobra.Command {
 		Use:   "undrain HOST|ZONE|REGION|NODE",
 		Short: "Put a drained host or zone back in service",
 		Long: `Put the target's nodes back in service, and return when they have caught up and
-the voters are in their ack sets. Primaries move back only with cascade rebalance.`,
+the voters are in their ack sets. Primaries move back after rebalance_after, or with cascade rebalance.`,
 		Args: cobra.ExactArgs(1),
 	}, &adminapi.Request{Kind: adminapi.KindUndrain}, setTarget)
 }

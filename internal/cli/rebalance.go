@@ -9,9 +9,10 @@ import (
 func newRebalanceCommand() *cobra.Command {
 	return runAsOperation(&cobra.Command{
 		Use:   "rebalance [SHARD]",
-		Short: "Spread primaries over zones and readers over relays",
-		Long: `Spread primaries evenly over zones and hosts, relays over voters, and readers over
-relays. Pinned nodes stay, and so do paused shards unless one is named.`,
+		Short: "Spread primaries over hosts and readers over relays",
+		Long: `Spread primaries evenly over hosts and zones, relays over voters, and readers over
+relays. Pinned nodes stay, and so do paused shards unless one is named. Primaries also
+spread by themselves, one at a time, after rebalance_after.`,
 		Args: cobra.MaximumNArgs(1),
 	}, &adminapi.Request{Kind: adminapi.KindRebalance}, setShard)
 }

@@ -251,7 +251,6 @@ func (r *ReplicaRuntime) applyView() {
 		replica.HandleEvidence(r.host.evidence.get())
 		replica.HandleRecord(view.Record)
 		plan := view.Plan
-		plan.Peers = countHostPrimaries(view, r.host.routes.Load(), r.host.spec.Shard)
 		plan.FormatVersion = max(plan.FormatVersion, r.host.FormatVersion()) // A peer may be ahead of the store.
 		r.host.addSourcePlan(&plan)
 		replica.HandlePlan(plan)

@@ -1,14 +1,11 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -30,22 +27,4 @@ func (r *ReplicaRuntime) getService() election.Service {
 
 func (r *ReplicaRuntime) reportUnreachable(epoch gtid.Epoch, isWriter bool) {
 	r.step(func(replica *protocol.Replica) { replica.ReportUnreachable(epoch, isWriter) })
-}
-
-// countHostPrimaries returns the planned peers with their HostPrimaryCount.
-func countHostPrimaries(view *topology.ShardView, routes *topology.Routes, shardID int) []shard.Peer {
-	if routes == nil {
-		return view.Plan.Peers
-	}
-	primaryCounts := map[string]int{}
-	for otherID, route := range routes.Shards {
-		if primary, found := route.FindNode(route.Primary); found && otherID != shardID {
-			primaryCounts[primary.Host]++
-		}
-	}
-	peers := slices.Clone(view.Plan.Peers)
-	for index, peer := range peers {
-		peers[index].HostPrimaryCount = primaryCounts[view.Nodes[peer.ID].Host]
-	}
-	return peers
 }

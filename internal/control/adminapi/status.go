@@ -173,6 +173,7 @@ type Event struct {
 const (
 	EventFirstPrimary    = "first_primary"
 	EventTreeRepaired    = "tree_repaired"
+	EventPrimaryMoved    = "primary_rebalanced"
 	EventNodeUnreachable = "node_unreachable"
 	EventNodeReachable   = "node_reachable"
 	EventNodeFenced      = "node_fenced"

@@ -14,12 +14,12 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-func planBootstrap(step *adminapi.Step, shard planner.Shard) error {
+func (c *controller) planBootstrap(step *adminapi.Step, shard planner.Shard) error {
 	if shard.Exists() {
 		step.State = adminapi.StateSucceeded
 		return nil
 	}
-	layout, err := planner.PlanBootstrap(shard)
+	layout, err := planner.PlanBootstrap(shard, c.fleet.getConfigured())
 	step.Changes = []string{fmt.Sprintf("create with %d nodes and rule %s", len(layout.Nodes), layout.Rule)}
 	return err
 }
@@ -29,7 +29,7 @@ func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string
 	if shardView.Exists() {
 		return "", nil
 	}
-	layout, err := planner.PlanBootstrap(shardView)
+	layout, err := planner.PlanBootstrap(shardView, t.fleet.getConfigured())
 	if err != nil {
 		return "", err
 	}

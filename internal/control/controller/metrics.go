@@ -88,7 +88,7 @@ type metrics struct {
 	// These two have no labels, and no value with an external store.
 	storeNodeTolerance, storeZoneTolerance *prometheus.GaugeVec
 	pollDuration                           prometheus.Histogram
-	treeRepairs                            prometheus.Counter
+	treeRepairs, primaryMoves              prometheus.Counter
 	operations, replacements               *prometheus.CounterVec
 	spareNodes                             *prometheus.GaugeVec
 }
@@ -113,6 +113,9 @@ func newMetrics(c *controller) *metrics {
 		}),
 		treeRepairs: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tree_repairs_total", Help: "Automatic changes of a shard's tree.",
+		}),
+		primaryMoves: factory.NewCounter(prometheus.CounterOpts{
+			Name: "primary_rebalances_total", Help: "Automatic switchovers that evened out the primaries.",
 		}),
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "operations_total", Help: "Operations that this controller finished or refused.",

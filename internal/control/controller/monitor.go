@@ -49,6 +49,7 @@ type leaderMemory struct {
 	shards map[int]*shardMemory
 	// auditedEpochs is the value of auditedEpochsKey, or nil until that has been read.
 	auditedEpochs map[int]gtid.Epoch
+	placement     *placementMemory
 }
 
 // monitor polls the fleet until ctx ends, and maintains it while this controller leads.
@@ -101,9 +102,9 @@ func (c *controller) runLeaderRound(ctx context.Context, shards []planner.Shard,
 		if err != nil {
 			return err
 		}
-		*memory = leaderMemory{make(map[int]*shardMemory), epochs}
+		*memory = leaderMemory{make(map[int]*shardMemory), epochs, newPlacementMemory(c.Cluster.Settings)}
 	}
-	return errors.Join(c.maintainShards(ctx, shards, memory.shards, memory.auditedEpochs), c.saveAudit(ctx, memory))
+	return errors.Join(c.maintainShards(ctx, shards, memory.shards, memory.auditedEpochs), c.placePrimaries(ctx, shards, memory.placement), c.saveAudit(ctx, memory))
 }
 
 // saveAudit stores the queued events, and only then the epochs that they cover.

@@ -93,6 +93,13 @@ func (s *operationStore) listRunning() ([]adminapi.Operation, <-chan struct{}) {
 	return running, s.changed
 }
 
+// listAll returns the index's operations, in no order.
+func (s *operationStore) listAll() []adminapi.Operation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.index))
+}
+
 // waitForRevision returns when the index has operation id beyond revision, or ctx ends.
 func (s *operationStore) waitForRevision(ctx context.Context, id string, revision int64) {
 	for ctx.Err() == nil {

@@ -21,8 +21,8 @@ func getProcedure(request adminapi.Request) procedure {
 	switch planner.GetOperation(request).Procedure {
 	case planner.ProcedureBootstrap:
 		return procedure{
-			planStep: func(_ *controller, _ context.Context, _ adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
-				return planBootstrap(step, shard)
+			planStep: func(c *controller, _ context.Context, _ adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
+				return c.planBootstrap(step, shard)
 			},
 			run:              func(t *task, ctx context.Context) error { return t.repeat(ctx, t.createShard) },
 			pollsUnreachable: true,

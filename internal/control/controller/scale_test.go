@@ -63,8 +63,11 @@ func operateFleet(t *testing.T, shardCount int) {
 	}
 	execute(adminapi.Request{Kind: adminapi.KindUndrain, Target: "a"})
 	execute(adminapi.Request{Kind: adminapi.KindRebalance})
-	if count := countPrimaries("a"); count != shardCount/3 && count != shardCount/3+1 {
-		t.Errorf("after a rebalance zone a has %d of %d primaries", count, shardCount)
+	if count := countPrimaries("c"); count != shardCount/5+1 {
+		t.Errorf("after a rebalance the host of zone c, one of five, has %d of %d primaries", count, shardCount)
+	}
+	if count := countPrimaries("a"); count != 2*(shardCount/5) && count != 2*(shardCount/5)+1 && count != 2*(shardCount/5)+2 {
+		t.Errorf("after a rebalance the two hosts of zone a have %d of %d primaries", count, shardCount)
 	}
 	execute(adminapi.Request{Kind: adminapi.KindVerify})
 

@@ -2,8 +2,6 @@ package planner
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"example.com/cascade/internal/control/nodeapi"
@@ -14,7 +12,7 @@ import (
 // PlanBootstrap returns the first layout of a shard whose Layout lists only its
 // members and rule. It refuses if a node has data, which a record at epoch 0
 // would deny (S4). The layout may be stored only once DescribePendingBootstrap returns "".
-func PlanBootstrap(shardView Shard) (topology.Layout, error) {
+func PlanBootstrap(shardView Shard, fleet map[int]topology.Shard) (topology.Layout, error) {
 	for _, node := range shardView.Layout.ListNodes() {
 		health := shardView.Health[node.ID]
 		if status := health.Status; health.Reachable && (status.Durable.PromisedEpoch > 0 || status.History.Last().Sequence > 0) {
@@ -22,7 +20,7 @@ func PlanBootstrap(shardView Shard) (topology.Layout, error) {
 				node.ID, status.History, status.Durable.PromisedEpoch)
 		}
 	}
-	shardView.Layout.PreferredPrimary = chooseFirstPrimary(shardView)
+	shardView.Layout.PreferredPrimary = chooseFirstPrimary(shardView, fleet)
 	shardView.Layout.FormatVersion = shardView.chooseFirstFormat()
 	return buildTree(shardView, func(string) bool { return true }), nil
 }
@@ -40,19 +38,23 @@ func DescribePendingBootstrap(shardView Shard) string {
 	return "waiting for " + strings.Join(ids, ", ") + " to report an empty log; a shard is created only while all of its nodes run"
 }
 
-// chooseFirstPrimary rotates over the zones of the primary region and then over their voters by shard ID,
-// so that a new fleet starts balanced.
-func chooseFirstPrimary(shard Shard) string {
-	votersByZone := make(map[string][]string)
-	for _, node := range shard.selectNodes(func(node topology.NodeSpec) bool { return node.Promotable && shard.isInPrimaryRegion(node) }) {
-		votersByZone[node.Zone] = append(votersByZone[node.Zone], node.ID)
+// chooseFirstPrimary gives the shards of fleet their cheapest voters in the order of their IDs, up to shardView, so that a new fleet starts balanced.
+func chooseFirstPrimary(shardView Shard, fleet map[int]topology.Shard) string {
+	load := newPrimaryLoad(len(fleet))
+	place := func(layout topology.Layout) (best topology.NodeSpec) {
+		region := layout.GetPrimaryRegion()
+		for _, node := range layout.ListNodes() {
+			if node.Promotable && (region == "" || node.Region == region) && (best.ID == "" || load.getCost(node) < load.getCost(best)) {
+				best = node
+			}
+		}
+		load.add(best, 1)
+		return best
 	}
-	if len(votersByZone) == 0 {
-		return ""
+	for id := range shardView.ID {
+		place(fleet[id].Layout)
 	}
-	zones := slices.Sorted(maps.Keys(votersByZone))
-	voters := votersByZone[zones[shard.ID%len(zones)]]
-	return voters[shard.ID/len(zones)%len(voters)]
+	return place(shardView.Layout).ID
 }
 
 // buildTree places every node that has no working parent, for a shard whose

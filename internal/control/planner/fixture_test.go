@@ -38,13 +38,22 @@ func newShard(id int) Shard {
 	}
 	shardView := Shard{ID: id, MinAckSetSize: 2, Health: map[string]Health{}}
 	shardView.Layout = topology.NewLayout(nodes, durability.Majority)
-	shardView.Layout, _ = PlanBootstrap(shardView)
+	shardView.Layout, _ = PlanBootstrap(shardView, repeatShard(shardView))
 	shardView.Record = shard.Record{Revision: 1, StoreID: "store", Epoch: 1, PrimaryEpoch: 1}
 	shardView.Record.Primary = shardView.Layout.PreferredPrimary
 	for _, node := range nodes {
 		shardView = setCondition(shardView, Stable, node.ID)
 	}
 	return settle(shardView)
+}
+
+// repeatShard returns a fleet in which shardView and the shards before it are equal.
+func repeatShard(shardView Shard) map[int]topology.Shard {
+	fleet := make(map[int]topology.Shard)
+	for id := range shardView.ID + 1 {
+		fleet[id] = shardView.Shard
+	}
+	return fleet
 }
 
 // setCondition returns shard with nodes in condition. Down and Suspect ones are unreachable.

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -133,47 +132,5 @@ func TestVoterWithFullDiskIsLastSuccessor(t *testing.T) {
 	}
 	if successors := balancePrimaries([]Shard{shard}, load); len(successors) > 0 {
 		t.Errorf("balancePrimaries = %v, expected no move to a full disk", successors)
-	}
-}
-
-func TestPrimariesStaySpreadOverZones(t *testing.T) {
-	shards := make([]Shard, 64)
-	for id := range shards {
-		shards[id] = newShard(id)
-	}
-	executeOnFleet := func(request adminapi.Request) (switchoverCount int, countsByZone []int) {
-		fleet := make(map[int]topology.Shard)
-		for _, shard := range shards {
-			fleet[shard.ID] = shard.Shard
-		}
-		steps, err := PlanSteps(request, shards, fleet)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for id, step := range steps {
-			if step.Successor != "" {
-				switchoverCount++
-			}
-			result, _ := simulate(shards[id], BuildStages(request, step))
-			shards[id] = settle(result)
-			fleet[id] = shards[id].Shard
-		}
-		return switchoverCount, slices.Sorted(maps.Values(countPrimaries(fleet).byZone))
-	}
-	for _, step := range []struct {
-		request                 adminapi.Request
-		expectedSwitchoverCount int
-		expectedCounts          []int
-	}{
-		{adminapi.Request{Kind: adminapi.KindRebalance}, 0, []int{21, 21, 22}},
-		{newDrain("a"), 22, []int{32, 32}},
-		{adminapi.Request{Kind: adminapi.KindUndrain, Target: "a"}, 0, []int{32, 32}},
-		{adminapi.Request{Kind: adminapi.KindRebalance}, 22, []int{21, 21, 22}}, // Zone a has more hosts than zone c.
-		{adminapi.Request{Kind: adminapi.KindRebalance}, 0, []int{21, 21, 22}},
-	} {
-		if count, counts := executeOnFleet(step.request); count != step.expectedSwitchoverCount || !slices.Equal(counts, step.expectedCounts) {
-			t.Errorf("%v made %d switchovers and left %v primaries by zone; expected %d and %v",
-				step.request, count, counts, step.expectedSwitchoverCount, step.expectedCounts)
-		}
 	}
 }

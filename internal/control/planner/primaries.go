@@ -59,6 +59,8 @@ func (s Shard) chooseSuccessor(isExcluded selector, getCost successorCost) (stri
 	return successors[0].ID, nil
 }
 
+func (s Shard) getPrimary() topology.NodeSpec { return s.Layout.Nodes[s.Record.Primary] }
+
 // isInPrimaryRegion also holds for every node of a shard that has no primary region.
 func (s Shard) isInPrimaryRegion(node topology.NodeSpec) bool {
 	region := s.Layout.GetPrimaryRegion()
@@ -100,8 +102,20 @@ type primaryLoad struct {
 	shardCount     int
 }
 
+func newPrimaryLoad(shardCount int) primaryLoad {
+	return primaryLoad{byZone: map[string]int{}, byHost: map[string]int{}, shardCount: shardCount}
+}
+
+func countShardPrimaries(shards []Shard) primaryLoad {
+	load := newPrimaryLoad(len(shards))
+	for _, shard := range shards {
+		load.add(shard.getPrimary(), 1)
+	}
+	return load
+}
+
 func countPrimaries(fleet map[int]topology.Shard) primaryLoad {
-	load := primaryLoad{byZone: map[string]int{}, byHost: map[string]int{}, shardCount: len(fleet)}
+	load := newPrimaryLoad(len(fleet))
 	for _, shard := range fleet {
 		load.add(shard.Layout.Nodes[shard.Record.Primary], 1)
 	}
@@ -113,13 +127,30 @@ func (l primaryLoad) add(primary topology.NodeSpec, count int) {
 	l.byHost[primary.Host] += count
 }
 
-// getCost orders voters by the primaries in their zone, then by those on their host.
+// getCost orders voters by the primaries on their host, then by those in their zone.
 func (l primaryLoad) getCost(voter topology.NodeSpec) int {
-	return l.byZone[voter.Zone]*(l.shardCount+1) + l.byHost[voter.Host]
+	return l.byHost[voter.Host]*(l.shardCount+1) + l.byZone[voter.Zone]
+}
+
+// choosePrimary returns the eligible voter of shard with the lowest cost, the primary region first. It prefers current, which l counts.
+func (l primaryLoad) choosePrimary(shard Shard, current topology.NodeSpec, isEligible selector) topology.NodeSpec {
+	l.add(current, -1)
+	defer l.add(current, 1)
+	best := current
+	for _, candidate := range append([]topology.NodeSpec{shard.getPrimary()}, shard.listSuccessors()...) {
+		isBetter := l.getCost(candidate) < l.getCost(best)
+		if isInRegion := shard.isInPrimaryRegion(candidate); isInRegion != shard.isInPrimaryRegion(best) {
+			isBetter = isInRegion
+		}
+		if isBetter && !shard.hasFullDisk(candidate) && isEligible(candidate) {
+			best = candidate
+		}
+	}
+	return best
 }
 
 // balancePrimaries returns a successor for each shard that should switch over
-// to be in its primary region, and to even out zones and then hosts. Every move lowers the imbalance, so a
+// to be in its primary region, and to even out hosts and then zones. Every move lowers the imbalance, so a
 // balanced fleet yields none.
 func balancePrimaries(shards []Shard, load primaryLoad) map[int]string {
 	successors := make(map[int]string)
@@ -129,17 +160,10 @@ func balancePrimaries(shards []Shard, load primaryLoad) map[int]string {
 			if !shard.IsWritable() {
 				continue
 			}
-			best := shard.Layout.Nodes[cmp.Or(successors[shard.ID], shard.Record.Primary)]
-			load.add(best, -1)
-			for _, candidate := range append([]topology.NodeSpec{shard.Layout.Nodes[shard.Record.Primary]}, shard.listSuccessors()...) {
-				isBetter := load.getCost(candidate) < load.getCost(best)
-				if isInRegion := shard.isInPrimaryRegion(candidate); isInRegion != shard.isInPrimaryRegion(best) {
-					isBetter = isInRegion
-				}
-				if isBetter && !shard.hasFullDisk(candidate) {
-					best, isChanged = candidate, true
-				}
-			}
+			current := shard.Layout.Nodes[cmp.Or(successors[shard.ID], shard.Record.Primary)]
+			best := load.choosePrimary(shard, current, func(topology.NodeSpec) bool { return true })
+			isChanged = isChanged || best != current
+			load.add(current, -1)
 			load.add(best, 1)
 			if successors[shard.ID] = best.ID; best.ID == shard.Record.Primary {
 				delete(successors, shard.ID)

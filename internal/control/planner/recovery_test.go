@@ -32,7 +32,7 @@ func TestStoreRecoveryOutranksEveryPromise(t *testing.T) {
 	if record := plan.Record; err != nil || record.Epoch != 8 || record.PrimaryEpoch != 8 || record.RecoverySource.ID != "v4" || record.Primary != "" {
 		t.Errorf("PlanRecovery() = %+v, %v; expected epoch 8 and the log of v4, whose last epoch is the highest", record, err)
 	}
-	if _, err := PlanBootstrap(shard); err == nil {
+	if _, err := PlanBootstrap(shard, nil); err == nil {
 		t.Error("PlanBootstrap accepted a shard whose nodes have data")
 	}
 }

@@ -22,7 +22,7 @@ func newSpreadShard(id int, primaryRegion string) Shard {
 		shardView.Layout.Nodes[nodeID] = node
 	}
 	shardView.Layout.PrimaryRegion = primaryRegion
-	shardView.Record.Primary = chooseFirstPrimary(shardView)
+	shardView.Record.Primary = chooseFirstPrimary(shardView, repeatShard(shardView))
 	return repair(settle(shardView))
 }
 

@@ -82,6 +82,8 @@ type Settings struct {
 	PaymentIDs PaymentIDs `yaml:"payment_ids,omitempty"`
 	// ReplaceAfter is how long a node is unreachable before a spare node replaces it. 0 means DefaultReplaceAfter.
 	ReplaceAfter time.Duration `yaml:"replace_after,omitempty"`
+	// RebalanceAfter is how long a voter works before a controller moves a primary to it. 0 means DefaultRebalanceAfter.
+	RebalanceAfter time.Duration `yaml:"rebalance_after,omitempty"`
 	// StoreElectionTimeout is the silence after which the embedded etcd members
 	// elect a leader. It bounds the write gap when that leader dies with a
 	// primary, and needs to be five round trips between controllers or more.

@@ -69,6 +69,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 		v.checkNode(c.getNodeKey(index), node, c.ShardCount)
 	}
 	v.checkSpares(c)
+	v.checkRebalance(c.Settings)
 	for _, listener := range c.listListeners() {
 		v.checkEndpoint(listener.key, *listener.endpoint)
 	}

@@ -28,8 +28,8 @@ type Peer struct {
 	Parent     string
 	Promotable bool
 	Drained    bool
-	// HostPrimaryCount counts the primaries of other shards on the node's host.
-	HostPrimaryCount int
+	// IsPlannedSuccessor marks the voter that should replace the primary, if it is as healthy as the others.
+	IsPlannedSuccessor bool `json:",omitempty"`
 }
 
 // RegionLagOff is the value of Plan.MaxRegionLag that bounds nothing, and MinRegionLag the lowest that does.

@@ -58,6 +58,8 @@ type Layout struct {
 	Rule durability.Rule   `json:"rule"`
 	// PreferredPrimary wins among equally advanced candidates.
 	PreferredPrimary string `json:"preferred_primary,omitempty"`
+	// Successor is the voter that the planner expects to replace the primary, if shards share hosts.
+	Successor string `json:"successor,omitempty"`
 	// PrimaryRegion is the region that the cluster file or an operator has chosen for the primary. Read it with GetPrimaryRegion.
 	PrimaryRegion string `json:"primary_region,omitempty"`
 	// MaxRegionLag is that of shard.Plan.
@@ -119,12 +121,12 @@ func cloneMap[V any](source map[string]V) map[string]V {
 
 // Equal reports whether both layouts have the same contents, at any revision.
 func (l Layout) Equal(other Layout) bool {
-	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
+	return l.HasSameIntent(other) && l.Successor == other.Successor && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
 		maps.Equal(l.MinIssueTimes, other.MinIssueTimes) && maps.EqualFunc(l.AdmittedKeys, other.AdmittedKeys, slices.Equal) &&
 		maps.Equal(l.Replacements, other.Replacements) && maps.Equal(l.Withdrawn, other.Withdrawn)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced, the certificates and the replacements,
+// HasSameIntent reports whether both layouts are equal apart from Parents, Successor, Unfenced, the certificates and the replacements,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
@@ -208,7 +210,7 @@ func (l Layout) BuildPlan() shard.Plan {
 	for _, node := range l.ListNodes() {
 		plan.Peers = append(plan.Peers, shard.Peer{
 			ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region,
-			Parent: l.Parents[node.ID], Promotable: node.Promotable, Drained: node.Drained,
+			Parent: l.Parents[node.ID], Promotable: node.Promotable, Drained: node.Drained, IsPlannedSuccessor: node.ID == l.Successor,
 		})
 	}
 	return plan

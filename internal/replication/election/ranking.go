@@ -74,7 +74,7 @@ func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
 		voter.PlacementCost,
 		countTrue(voter.Region != s.Previous.Region),
 		max(voter.Condition.StalledPercent-minStalledPercent, 0) / stalledPercentStep,
-		voter.HostPrimaryCount,
+		countTrue(!voter.IsPlannedSuccessor),
 		countTrue(voter.Zone == s.Previous.Zone), // It may be failing with the primary.
 		voter.ChildCount,
 		// Shards that fail over together must not all choose the same host.

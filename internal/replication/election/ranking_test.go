@@ -17,7 +17,7 @@ func TestRankSuccessors(t *testing.T) {
 		{"best", func(s *Successor) { s.Condition.StalledPercent += stalledPercentStep - 1 }},
 		{"feeds_relay", func(s *Successor) { s.ChildCount = 1 }},
 		{"in_failed_zone", func(s *Successor) { s.Zone = "a" }},
-		{"beside_primary", func(s *Successor) { s.HostPrimaryCount = 1 }},
+		{"unplanned", func(s *Successor) { s.IsPlannedSuccessor = false }},
 		{"starved", func(s *Successor) { s.Condition.StalledPercent += stalledPercentStep }},
 		{"outside_primary_region", func(s *Successor) { s.Region = "east" }},
 		{"distant", func(s *Successor) { s.Region = "west" }},
@@ -32,7 +32,7 @@ func TestRankSuccessors(t *testing.T) {
 	}
 	var expected []Successor
 	for _, testCase := range testCases {
-		successor := Successor{Peer: shard.Peer{ID: testCase.id, Zone: "b", Region: "home"}, IsMember: true, Condition: Condition{StalledPercent: 5}}
+		successor := Successor{Peer: shard.Peer{ID: testCase.id, Zone: "b", Region: "home", IsPlannedSuccessor: true}, IsMember: true, Condition: Condition{StalledPercent: 5}}
 		testCase.edit(&successor)
 		expected = append(expected, successor)
 	}

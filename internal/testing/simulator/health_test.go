@@ -94,11 +94,11 @@ type stalledCursor struct{}
 
 func (stalledCursor) Next(gtid.Sequence, int) ([]frame.Frame, error) { return nil, nil }
 
-// preferHostOf puts a primary of another shard on the host of each other node.
+// preferHostOf makes voter the planned successor.
 func (s *scenario) preferHostOf(voter *node) {
 	s.store.updatePlan(func(plan *shard.Plan) {
-		for _, n := range removeNodes(s.nodes, voter) {
-			plan.Peers[n.index].HostPrimaryCount = 1
+		for _, n := range s.nodes {
+			plan.Peers[n.index].IsPlannedSuccessor = n == voter
 		}
 	})
 	s.runFor(10 * time.Millisecond)
