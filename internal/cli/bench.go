@@ -40,6 +40,8 @@ Scenarios:
             about once a second
   direct    40,000/s for 120 s from 50 default go-redis cluster clients; every 30 s
             a switchover to a voter that has not led, or with --fault-kinds a fault
+  split     40,000/s for 30 s on two hash tags; after 3 s each shard is split between
+            them, which needs spare hosts
 
 Faults need a dev cluster, or --start. With --start, run the same command on every
 machine, adding --host: it starts that machine's processes and injects their faults.`
@@ -70,12 +72,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|cold|churn|mixed|gray|stall|direct]",
+		Use:       "bench [steady|capacity|search|cold|churn|mixed|gray|stall|direct|split]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "mixed", "gray", "stall", "direct"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "mixed", "gray", "stall", "direct", "split"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -241,6 +243,10 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 	case "stall":
 		c.schedule.Rate, c.schedule.Duration = cmp.Or(c.schedule.Rate, 40_000), cmp.Or(c.schedule.Duration, time.Minute)
 		c.schedule.Churn, c.churn.Stalls, c.churn.ReparentInterval = &c.churn, bench.Stalls(c.stalls), 0
+		return
+	case "split":
+		c.schedule.Rate, c.schedule.Duration = cmp.Or(c.schedule.Rate, 40_000), cmp.Or(c.schedule.Duration, 30*time.Second)
+		c.options.SplitsShards = true
 		return
 	case "direct":
 		c.applyDirectRun()

@@ -156,7 +156,7 @@ func printOperation(output io.Writer, operation adminapi.Operation, isJSON bool)
 		if step.State != adminapi.StateSucceeded && operation.State != adminapi.StatePlanned {
 			prefix = fmt.Sprintf("shard %d (%s): ", step.Shard, step.State)
 		}
-		for _, line := range slices.Concat(step.Changes, describeVerification(step.Verification), describeReconciliation(step.Reconciliation)) {
+		for _, line := range slices.Concat(step.Changes, describeVerification(step.Verification), describeReconciliation(step.Reconciliation), describeSplit(operation.Request, step.Split)) {
 			fmt.Fprintln(output, prefix+line)
 		}
 	}

@@ -75,6 +75,7 @@ func NewRootCommand() *cobra.Command {
 		newReleaseFormatCommand(),
 	)
 	addGroup(root, "Change a shard:",
+		newSplitShardCommand(),
 		newAddNodeCommand(),
 		newRemoveNodeCommand(),
 		newReplaceNodeCommand(),

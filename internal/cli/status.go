@@ -71,6 +71,7 @@ func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) erro
 	printVersions(table, status)
 	printStore(table, status)
 	printSpares(table, status)
+	printSplits(table, status)
 	printWarnings(table, status.Warnings)
 	if showsTrees {
 		for _, shard := range status.Shards {
@@ -217,7 +218,7 @@ func printTree(table io.Writer, shard adminapi.ShardStatus) {
 	fmt.Fprintf(table, "\nshard %d: %s, %sepoch %d, rule %s, ack set [%s]\n",
 		shard.ID, describeHealth(shard), qualifier, shard.Epoch, cmp.Or(shard.Rule, "none"), strings.Join(shard.AckSet, " "))
 	fmt.Fprintf(table, "survives %s; backup: %s\n", describeShardTolerance(shard), describeBackup(shard))
-	fmt.Fprintf(table, "primary region: %s; region loss: %s\n", cmp.Or(shard.PrimaryRegion, "none"), describeRegionLoss(shard))
+	fmt.Fprintf(table, "primary region: %s; region loss: %s; slots: %s\n", cmp.Or(shard.PrimaryRegion, "none"), describeRegionLoss(shard), cmp.Or(shard.Slots.String(), "unknown"))
 	printWarnings(table, shard.Warnings)
 	fmt.Fprintln(table, "NODE\tROLE\tZONE\tSTATE\tAPPLIED\tLAG\tADDRESS\tNOTES")
 	printer := treePrinter{table, shard, make(map[string]bool)}

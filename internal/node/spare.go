@@ -76,7 +76,7 @@ func (s *spare) waitForAssignment(ctx context.Context) error {
 }
 
 func (s *spare) eraseData(assignment datadir.Assignment) error {
-	s.options.Logger.Info("erasing the data of a withdrawn replacement", "shard", assignment.Shard)
+	s.options.Logger.Info("erasing the data of a withdrawn replacement or a canceled split", "shard", assignment.Shard)
 	if err := os.Remove(s.options.HostMarkPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -90,6 +90,7 @@ func (s *spare) registerRoutes(mux *http.ServeMux, h *Host) {
 		status := nodeapi.SpareStatus{ID: s.spec.ID, Role: h.getRole(), Promotable: h.getMembers()[s.spec.ID].Promotable}
 		if s.assignment != nil {
 			status.Assignment = &nodeapi.Assignment{Shard: s.assignment.Shard, ID: s.assignment.ID}
+			status.MayHaveFork = h.mayHaveFork()
 		}
 		return status, nil
 	}))
@@ -129,4 +130,13 @@ func (s *spare) handleChange(change func(requested datadir.Assignment) (next dat
 		s.assignment = &next
 		s.endPhase()
 	}
+}
+
+// mayHaveFork is nodeapi.SpareStatus.MayHaveFork. A node without storage has nothing to lose.
+func (h *Host) mayHaveFork() bool {
+	if h.directory == nil || h.directory.IsStorageRemoved() {
+		return false
+	}
+	status := h.GetStatus()
+	return status.Detail == nodeapi.OpeningDetail || status.Ownership.FindFork(h.spec.Shard) != nil
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -39,6 +40,7 @@ const (
 	KindForceFailover  Kind = "force_failover"  // Shard, AcceptDataLoss, optional To, ConfirmStopped, Rule
 	KindFailoverRegion Kind = "failover_region" // Region, AcceptDataLoss, ConfirmStopped, optional Rule
 	KindReconcile      Kind = "reconcile"       // optional Repair
+	KindSplitShard     Kind = "split_shard"     // optional Shard, Slots
 )
 
 // The values of Request.To that name no node in a re-parent.
@@ -73,6 +75,8 @@ type Request struct {
 	Role   shard.Role         `json:"role,omitempty"`
 	Rule   durability.Rule    `json:"rule,omitempty"`
 	Region string             `json:"region,omitempty"`
+	// Slots is an argument of hashslot.ParseRanges.
+	Slots string `json:"slots,omitempty"`
 	// MaxRegionLag is an argument of ParseRegionLag.
 	MaxRegionLag string `json:"max_region_lag,omitempty"`
 	// Host is a machine whose nodes leave, and Members are nodes that join or move.
@@ -138,7 +142,12 @@ type Step struct {
 	Successor string `json:"successor,omitempty"`
 	// Voters lists the voters that a move gives the shard in its new region, the relays last.
 	Voters []string `json:"voters,omitempty"`
+	// Forks are those from and to the shard, which a recovery must keep.
+	Forks []split.Fork `json:"forks,omitempty"`
+	// WithdrawsChild is true if a recovery ends the split that was creating the shard.
+	WithdrawsChild bool `json:"withdraws_child,omitempty"`
 	// These are the reports of the kinds that have one.
+	Split          *Split          `json:"split,omitempty"`
 	Reconciliation *Reconciliation `json:"reconciliation,omitempty"`
 	Verification   *Verification   `json:"verification,omitempty"`
 	Recovery       *Recovery       `json:"recovery,omitempty"`

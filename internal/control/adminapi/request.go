@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -20,6 +22,7 @@ const MaxMemberCount = 2000
 
 const (
 	maxReasonLength = 500
+	maxSlotsLength  = 1000
 	maxTimeout      = 7 * 24 * time.Hour
 	// Most operations move no data. The others take as long as a scan or a copy of a shard.
 	shortTimeout = 2 * time.Minute
@@ -59,6 +62,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindRecoverStore:   {nil, []string{"shard", "region", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 	KindFailoverRegion: {[]string{"region"}, []string{"accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 	KindForceFailover:  {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindSplitShard:     {nil, []string{"shard", "slots"}, maxTimeout},
 	KindReconcile:      {nil, []string{"repair"}, fleetTimeout},
 }
 
@@ -71,6 +75,7 @@ type field struct {
 func (r Request) listFields() []field {
 	return []field{
 		{"shard", r.Shard != nil, func() any { return *r.Shard }},
+		{"slots", r.Slots != "", func() any { return r.Slots }},
 		{"target", r.Target != "", func() any { return r.Target }},
 		{"nodes", len(r.Nodes) > 0, func() any { return strings.Join(r.Nodes, ",") }},
 		{"node", r.Node != nil, func() any { return r.Node.ID }},
@@ -138,6 +143,10 @@ func (r Request) Validate() error {
 		return fmt.Errorf("timeout_ms=%d: expected 0 to %d", r.TimeoutMs, maxTimeout.Milliseconds())
 	case len(r.Members) > MaxMemberCount:
 		return fmt.Errorf("members has length=%d: expected at most %d", len(r.Members), MaxMemberCount)
+	case len(r.Slots) > maxSlotsLength:
+		return fmt.Errorf("slots has length=%d: one split moves at most %d ranges", len(r.Slots), split.MaxRangeCount)
+	case r.Slots != "" && r.Shard == nil:
+		return errors.New("slots need one shard")
 	case len(r.ConfirmStopped) > MaxMemberCount:
 		return fmt.Errorf("confirm_stopped has length=%d: expected at most %d", len(r.ConfirmStopped), MaxMemberCount)
 	case r.Host != "" && slices.Contains(r.listMemberHosts(), r.Host):
@@ -160,6 +169,9 @@ func (r Request) Validate() error {
 	}
 	if r.Rule != "" {
 		_, err = durability.ParseRule(string(r.Rule))
+	}
+	if r.Slots != "" {
+		_, err = hashslot.ParseRanges(r.Slots)
 	}
 	if r.MaxRegionLag != "" {
 		_, err = ParseRegionLag(r.MaxRegionLag)

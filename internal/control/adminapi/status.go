@@ -24,6 +24,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -45,6 +46,8 @@ type Status struct {
 	Store              StoreStatus        `json:"store"`
 	// FormatHeld is true while an operator keeps the shards at their format versions.
 	FormatHeld bool `json:"format_held,omitempty"`
+	// Splits lists the unfinished ones. A child joins Shards once it has slots.
+	Splits []SplitStatus `json:"splits,omitempty"`
 	// Spares lists the spare nodes of the cluster file.
 	Spares []SpareStatus `json:"spares,omitempty"`
 	// Warnings holds problems that concern no single shard.
@@ -53,7 +56,8 @@ type Status struct {
 
 // ShardStatus describes one shard.
 type ShardStatus struct {
-	ID int `json:"id"`
+	ID    int             `json:"id"`
+	Slots hashslot.Ranges `json:"slots"`
 	// Epoch is that of Primary. Both, and AckSet, are as the voters report them.
 	Epoch   gtid.Epoch      `json:"epoch"`
 	Primary string          `json:"primary"`

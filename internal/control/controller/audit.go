@@ -168,7 +168,8 @@ func isFirstPromotion(event shard.Event, history gtid.Set) bool {
 	if history.Last().Sequence == 0 {
 		return event.Kind == shard.EventFailover && event.PreviousPrimary == ""
 	}
-	return event.Kind == shard.EventFailover && event.Epoch == history.EpochAt(1)
+	isFirstOfChild := event.Epoch.IsForked() && event.PreviousPrimary == "" && history.EpochAt(1) != event.Epoch
+	return event.Kind == shard.EventFailover && (event.Epoch == history.EpochAt(1) || isFirstOfChild)
 }
 
 func convertNodeEvent(view planner.Shard, node topology.NodeSpec, event shard.Event) adminapi.Event {

@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -23,18 +24,24 @@ type fleetReader struct {
 	// listed holds the nodes that the cluster file gives to each shard, and configured those with the spare nodes that are known to have a shard.
 	listed     fleet
 	configured atomic.Pointer[fleet]
-	// latest is the result of the last successful readAll.
+	// latest is the result of the last successful readEvery.
 	latest atomic.Pointer[fleet]
 }
 
 func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader {
 	reader := &fleetReader{store: store, listed: make(fleet)}
-	for shard := range cluster.ShardCount {
+	addShard := func(shard int) {
 		layout := topology.NewLayout(nil, cluster.Rule)
 		layout.PrimaryRegion = cluster.ChoosePrimaryRegion(shard)
 		reader.listed[shard] = topology.Shard{Layout: layout}
 	}
+	for shard := range cluster.ShardCount {
+		addShard(shard)
+	}
 	for _, node := range cluster.Nodes {
+		if _, found := reader.listed[node.Shard]; !found {
+			addShard(node.Shard)
+		}
 		reader.listed[node.Shard].Layout.Nodes[node.ID] = ConvertNode(node)
 	}
 	reader.configured.Store(&reader.listed)
@@ -44,13 +51,22 @@ func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader
 func (r *fleetReader) getConfigured() fleet { return *r.configured.Load() }
 
 // setAssignedSpares counts spares as nodes of the cluster file, so that a recovery finds their logs, or knows that it lacks them.
-func (r *fleetReader) setAssignedSpares(spares []topology.NodeSpec) {
+// That and forks are all that shows a child shard to a store that has lost it.
+func (r *fleetReader) setAssignedSpares(spares []topology.NodeSpec, forks []split.Fork) {
 	configured := maps.Clone(r.listed)
-	for _, node := range spares {
-		if stored, found := configured[node.Shard]; found {
-			stored.Layout = stored.Layout.Clone()
-			stored.Layout.Nodes[node.ID], configured[node.Shard] = node, stored
+	addShard := func(id int) {
+		if _, found := configured[id]; !found {
+			configured[id] = topology.Shard{Layout: topology.NewLayout(nil, r.listed[0].Layout.Rule)}
 		}
+	}
+	for _, fork := range forks {
+		addShard(fork.Child)
+	}
+	for _, node := range spares {
+		addShard(node.Shard)
+		stored := configured[node.Shard]
+		stored.Layout = stored.Layout.Clone()
+		stored.Layout.Nodes[node.ID], configured[node.Shard] = node, stored
 	}
 	r.configured.Store(&configured)
 }
@@ -64,7 +80,21 @@ func ConvertNode(node config.Node) topology.NodeSpec {
 	}
 }
 
+// readAll returns the shards that have slots, or may have.
 func (r *fleetReader) readAll(ctx context.Context) (fleet, error) {
+	every, err := r.readEvery(ctx)
+	return filterShards(every, true), err
+}
+
+// filterShards returns the shards of every that have slots, or else the others.
+func filterShards(every fleet, hasSlots bool) fleet {
+	selected := maps.Clone(every)
+	maps.DeleteFunc(selected, func(_ int, stored topology.Shard) bool { return stored.Layout.HasSlots() != hasSlots })
+	return selected
+}
+
+// readEvery is readAll with the children of the splits that have not forked, which hold spare nodes too.
+func (r *fleetReader) readEvery(ctx context.Context) (fleet, error) {
 	stored, err := r.store.ReadShards(ctx)
 	if err != nil {
 		return nil, err
@@ -96,8 +126,11 @@ func (r *fleetReader) selectUnlistedNodes(view planner.Shard) topology.Shard {
 	return topology.Shard{Record: view.Record, Layout: topology.NewLayout(unlisted, view.Layout.Rule)}
 }
 
-// getLatest returns the last known shards, or those of the cluster file.
-func (r *fleetReader) getLatest() fleet {
+// getLatest returns the last known shards with slots, or those of the cluster file.
+func (r *fleetReader) getLatest() fleet { return filterShards(r.getEvery(), true) }
+
+// getEvery is getLatest for readEvery.
+func (r *fleetReader) getEvery() fleet {
 	if shards := r.latest.Load(); shards != nil {
 		return *shards
 	}

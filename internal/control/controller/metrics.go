@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/release"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/topology"
 )
 
 // shardMetric is a gauge with one value for each shard, set after each poll of the fleet.
@@ -52,6 +53,9 @@ var shardMetrics = []shardMetric{
 	{"paused", "1 while an operator has paused failover and tree repair.", func(shard adminapi.ShardStatus) float64 {
 		return convertToGauge(shard.Paused)
 	}},
+	{"slots", "Slots that the shard owns.", func(shard adminapi.ShardStatus) float64 {
+		return float64(shard.Slots.Count())
+	}},
 	{"epoch", "Epoch of the primary.", func(shard adminapi.ShardStatus) float64 {
 		return float64(shard.Epoch)
 	}},
@@ -90,6 +94,8 @@ type metrics struct {
 	pollDuration                           prometheus.Histogram
 	treeRepairs, primaryMoves              prometheus.Counter
 	operations, replacements               *prometheus.CounterVec
+	splitEvents                            *prometheus.CounterVec
+	splits                                 *prometheus.GaugeVec
 	spareNodes                             *prometheus.GaugeVec
 }
 
@@ -123,6 +129,10 @@ func newMetrics(c *controller) *metrics {
 		replacements: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "replacement_events_total", Help: "Automatic replacements that this controller started, finished or canceled.",
 		}, []string{"kind"}),
+		splitEvents: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "split_events_total", Help: "Splits that this controller started, forked or canceled.",
+		}, []string{"kind"}),
+		splits:     factory.NewGaugeVec(prometheus.GaugeOpts{Name: "splits", Help: "Unfinished splits, and canceled ones that still have spare nodes."}, []string{"phase"}),
 		spareNodes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "spare_nodes", Help: "Spare nodes of the cluster file."}, []string{"zone", "state"}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "is_leader", Help: "1 if this controller repairs trees and runs operations."},
@@ -154,6 +164,13 @@ func (m *metrics) recordPoll(status adminapi.Status, duration time.Duration) {
 	if tolerance := status.Store.Tolerance; tolerance != nil {
 		m.storeNodeTolerance.WithLabelValues().Set(float64(tolerance.NodeCount))
 		m.storeZoneTolerance.WithLabelValues().Set(convertToGauge(tolerance.Zone))
+	}
+	splitCounts := map[topology.SplitPhase]float64{topology.SplitCopying: 0, topology.SplitForking: 0, topology.SplitForked: 0, topology.SplitCanceled: 0}
+	for _, split := range status.Splits {
+		splitCounts[split.Phase]++
+	}
+	for phase, count := range splitCounts {
+		m.splits.WithLabelValues(string(phase)).Set(count)
 	}
 	spareCounts := make(map[[2]string]float64)
 	for _, spare := range status.Spares {

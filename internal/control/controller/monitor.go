@@ -57,6 +57,7 @@ func (c *controller) monitor(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.watchUnfenced(ctx) })
+	group.Go(func() { c.watchSplits(ctx) })
 	var memory leaderMemory
 	var polledAt, prunedAt time.Time
 	for wakeup.Sleep(ctx, monitorInterval) {
@@ -73,7 +74,7 @@ func (c *controller) monitor(ctx context.Context) {
 		if err != nil {
 			stored = c.fleet.getLatest()
 		}
-		c.observer.forgetRemoved(stored)
+		c.observer.forgetRemoved(c.fleet.getEvery())
 		shards := c.observer.observe(ctx, stored, monitorInterval/2)
 		if err != nil {
 			inferShards(shards)

@@ -80,6 +80,17 @@ func (o *observer) observe(ctx context.Context, shards fleet, maxAge time.Durati
 	return o.observeEach(ctx, shards, func(topology.NodeSpec) time.Duration { return maxAge })
 }
 
+// recall is observe without any poll.
+func (o *observer) recall(shards fleet) []planner.Shard {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	observed := make([]planner.Shard, 0, len(shards))
+	for _, id := range slices.Sorted(maps.Keys(shards)) {
+		observed = append(observed, o.assess(id, shards[id]))
+	}
+	return observed
+}
+
 // observeEach is observe with a maxAge for each node.
 func (o *observer) observeEach(ctx context.Context, shards fleet, getMaxAge func(topology.NodeSpec) time.Duration) []planner.Shard {
 	var polls []*poll
@@ -93,14 +104,7 @@ func (o *observer) observeEach(ctx context.Context, shards fleet, getMaxAge func
 	}
 	o.mutex.Unlock()
 	o.waitForPolls(ctx, polls)
-
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	observed := make([]planner.Shard, 0, len(shards))
-	for _, id := range slices.Sorted(maps.Keys(shards)) {
-		observed = append(observed, o.assess(id, shards[id]))
-	}
-	return observed
+	return o.recall(shards)
 }
 
 // pollUnreachable polls the nodes of shards that did not answer last time, and gives them as long as a first poll.

@@ -9,13 +9,17 @@ import (
 
 // procedure carries out a planner.Procedure. Its functions are nil for planner.ProcedureNone.
 type procedure struct {
-	planStep func(c *controller, ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error
-	run      func(*task, context.Context) error
+	planStep stepPlanner
+	// planSteps replaces planStep if the steps depend on each other.
+	planSteps func(c *controller, ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard) error
+	run       func(*task, context.Context) error
 	// describeResult, unless nil, replaces the list of changes as the operation's result.
 	describeResult func([]adminapi.Step) string
 	// pollsUnreachable is true if a node that has just returned may hold the only copy of the shard.
 	pollsUnreachable bool
 }
+
+type stepPlanner func(c *controller, ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error
 
 func getProcedure(request adminapi.Request) procedure {
 	switch planner.GetOperation(request).Procedure {
@@ -43,9 +47,11 @@ func getProcedure(request adminapi.Request) procedure {
 			run:            (*task).reconcileShard,
 			describeResult: describeReconciled,
 		}
+	case planner.ProcedureSplit:
+		return procedure{planSteps: (*controller).planSplits, run: (*task).splitShard, describeResult: describeSplits}
 	case planner.ProcedureRecovery:
 		return procedure{
-			planStep:         (*controller).planRecovery,
+			planSteps:        (*controller).planRecoveries,
 			run:              func(t *task, ctx context.Context) error { return t.repeat(ctx, t.recoverShard) },
 			pollsUnreachable: true,
 		}

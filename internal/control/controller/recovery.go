@@ -100,6 +100,9 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 	if err != nil {
 		return planner.DescribeRetry(err), nil
 	}
+	if t.step.WithdrawsChild {
+		return t.withdrawChild(ctx, shard, storeID)
+	}
 	if shard.MayHaveLostFormatHold() {
 		if err := t.restoreFormatHold(ctx); err != nil {
 			return planner.DescribeRetry(err), nil
@@ -138,6 +141,7 @@ func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil {
 		return "", err
 	}
+	plan.KeepForks(shard.ID, t.step.Forks)
 	return t.storePlan(ctx, plan, shard.NumberRebuild(storeID, time.Now())), nil
 }
 
@@ -187,6 +191,10 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if pending != "" {
 		return pending + "; " + fencedNotice, nil
 	}
+	if err := t.settleSplits(ctx, fenced); err != nil {
+		return planner.DescribeRetry(err) + "; " + fencedNotice, nil
+	}
+	plan.KeepForks(shard.ID, t.step.Forks)
 	plan.Record.Epoch += gtid.DrawOriginOffset()
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	return t.storePlan(ctx, plan, storeID), nil

@@ -27,10 +27,14 @@ type spareMemory struct {
 	spares []planner.Spare
 	// absentSince is kept by followers too, so that a change of leader delays no replacement.
 	absentSince map[string]time.Time
+	// claimMutex keeps the splits of this controller from losing to each other at spareClaimsKey.
+	claimMutex sync.Mutex
+	// changed starts the next round at once.
+	changed wakeup.Signal
 }
 
 func newSpareMemory(cluster *config.Cluster) *spareMemory {
-	memory := &spareMemory{}
+	memory := &spareMemory{changed: wakeup.New()}
 	for _, spare := range cluster.SpareNodes {
 		memory.spares = append(memory.spares, planner.Spare{Node: ConvertNode(spare.ConvertToNode())})
 	}
@@ -42,6 +46,16 @@ func (m *spareMemory) getView() planner.SpareView {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return planner.SpareView{Spares: slices.Clone(m.spares), AbsentSince: m.absentSince}
+}
+
+// waitForRound returns false once ctx has ended.
+func (m *spareMemory) waitForRound(ctx context.Context) bool {
+	select {
+	case <-m.changed:
+	case <-time.After(monitorInterval):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // pollSpares polls every spare node, and returns the results of this call.
@@ -74,9 +88,16 @@ func (c *controller) discoverSpareMembers(ctx context.Context, request adminapi.
 	var view planner.SpareView
 	var polls sync.WaitGroup
 	polls.Go(func() { view.Spares = c.pollSpares(ctx) })
-	view.Shards = c.observer.observe(ctx, c.fleet.getLatest(), maxHealthAge)
+	known := c.fleet.getEvery()
+	view.Shards = c.observer.observe(ctx, known, maxHealthAge)
 	polls.Wait()
-	c.fleet.setAssignedSpares(view.ListAssignedSpares())
+	c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
+	// Each node of a child that only its spare nodes have shown names the other members, which may be down.
+	found := maps.Clone(c.fleet.getConfigured())
+	if maps.DeleteFunc(found, func(id int, _ topology.Shard) bool { return len(known[id].Layout.Nodes) > 0 }); len(found) > 0 {
+		view.Shards = append(view.Shards, c.observer.observe(ctx, found, maxHealthAge)...)
+		c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
+	}
 }
 
 // buildSpareView returns the planner's view of the spare nodes, and of shards.
@@ -95,13 +116,17 @@ func (c *controller) buildSpareView(shards []planner.Shard) planner.SpareView {
 
 // completeShards adds to shards the last known layouts of the others, which may have spare nodes as members too.
 func (c *controller) completeShards(shards []planner.Shard) []planner.Shard {
-	others := maps.Clone(c.fleet.getLatest())
+	others := maps.Clone(c.fleet.getEvery())
 	for _, shard := range shards {
 		delete(others, shard.ID)
 	}
 	complete := slices.Clone(shards)
 	for id, stored := range others {
-		complete = append(complete, planner.Shard{ID: id, Shard: stored})
+		if state := stored.Layout.Split; state.IsUnfinished() {
+			complete = append(complete, c.observer.recall(fleet{id: stored})...)
+		} else {
+			complete = append(complete, planner.Shard{ID: id, Shard: stored})
+		}
 	}
 	return complete
 }
@@ -109,10 +134,10 @@ func (c *controller) completeShards(shards []planner.Shard) []planner.Shard {
 // watchSpares tracks the absent nodes until ctx ends, and replaces them while this controller leads.
 // It runs beside the monitor, which silent spare nodes must not delay.
 func (c *controller) watchSpares(ctx context.Context) {
-	for isRunning := len(c.Cluster.SpareNodes) > 0; isRunning; isRunning = wakeup.Sleep(ctx, monitorInterval) {
+	for isRunning := len(c.Cluster.SpareNodes) > 0; isRunning; isRunning = c.spares.waitForRound(ctx) {
 		spares := c.pollSpares(ctx)
-		view := c.buildSpareView(c.observer.observe(ctx, c.fleet.getLatest(), monitoredHealthAge))
-		c.fleet.setAssignedSpares(view.ListAssignedSpares())
+		view := c.buildSpareView(c.observer.observe(ctx, c.fleet.getEvery(), monitoredHealthAge))
+		c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
 		view.AbsentSince = view.TrackAbsences()
 		c.spares.mutex.Lock()
 		c.spares.absentSince = view.AbsentSince
@@ -140,7 +165,7 @@ func (c *controller) replaceNodes(ctx context.Context, spares []planner.Spare, s
 	if err != nil {
 		return err
 	}
-	stored, err := c.fleet.readAll(ctx)
+	stored, err := c.fleet.readEvery(ctx)
 	if err != nil {
 		return err
 	}
@@ -194,7 +219,7 @@ func (c *controller) storeLayout(ctx context.Context, shard planner.Shard, layou
 	if err != nil {
 		return planner.DescribeRetry(err), nil
 	}
-	stored, err := c.fleet.readAll(ctx)
+	stored, err := c.fleet.readEvery(ctx)
 	if err != nil {
 		return planner.DescribeRetry(err), nil
 	}

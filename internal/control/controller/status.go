@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -38,7 +39,10 @@ func (c *controller) getStatus(ctx context.Context, shardID *int) (adminapi.Stat
 			return adminapi.Status{}, jsonhttp.Errorf(http.StatusNotFound, "the cluster has no shard=%d", *shardID)
 		}
 	}
+	var polls sync.WaitGroup
+	polls.Go(func() { c.observer.observe(ctx, filterShards(c.fleet.getEvery(), false), copyHealthAge) })
 	shards := c.observer.observe(ctx, stored, 0)
+	polls.Wait()
 	if !hasReadStore && !inferShards(shards) {
 		return adminapi.Status{}, fmt.Errorf("the state of the shards is unknown, as controller=%s has heard from neither a primary nor the store; "+
 			"start the other controllers, or ask one of them: %w", c.self.ID, storeErr)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,11 +33,16 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 	var err error
 	for {
 		var stored fleet
-		if stored, err = c.fleet.readAll(ctx); err != nil {
+		if stored, err = c.fleet.readEvery(ctx); err != nil {
 			return operation, err
 		}
+		children := filterShards(stored, false)
+		if !isRecovery(request) { // The store may be an old copy, in which a shard has yet to get its slots.
+			stored = filterShards(stored, true)
+		}
 		var shards []planner.Shard
-		if shards, err = c.observeRequestedShards(ctx, request, stored); err == nil {
+		shards, err = c.observeRequestedShards(ctx, request, stored)
+		if err = cmp.Or(planner.CheckSplitConflict(request, shards, children), err); err == nil {
 			operation.Steps, err = c.planSteps(ctx, request, shards, stored)
 		}
 		if standbyErr := c.checkStillInCharge(request, shards); err != nil && standbyErr != nil {
@@ -113,8 +119,11 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 		return steps, fmt.Errorf("running_count=%d operations are unfinished; wait, or cancel some", len(running))
 	}
 
-	planStep := getProcedure(request).planStep
-	if planStep == nil {
+	procedure := getProcedure(request)
+	if procedure.planSteps != nil {
+		return steps, procedure.planSteps(c, ctx, request, steps, shards)
+	}
+	if procedure.planStep == nil {
 		planned, err := planner.PlanSteps(request, shards, stored)
 		if err == nil && planner.GetOperation(request).PreparesShutdown {
 			err = c.checkStoreQuorum(ctx, request.Target)
@@ -124,29 +133,37 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 		}
 		return planned, nil
 	}
+	return steps, c.planEachStep(ctx, request, steps, shards, procedure.planStep)
+}
+
+func (c *controller) planEachStep(ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard, planStep stepPlanner) error {
 	var refusals []error
 	var shardsToFence []planner.Shard
 	for index, shard := range shards {
-		if err := planStep(c, ctx, request, &steps[index], shard); err != nil {
+		if err := cmp.Or(c.checkNotChild(request, shard), planStep(c, ctx, request, &steps[index], shard)); err != nil {
 			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
 		} else if steps[index].Recovery != nil {
 			shardsToFence = append(shardsToFence, shard)
 		}
 	}
 	if len(refusals) > 0 {
-		return steps, planner.JoinErrors(refusals)
+		return planner.JoinErrors(refusals)
 	}
 	if err := c.checkTakeover(ctx, request, shards, len(shardsToFence) > 0); err != nil {
-		return steps, err
+		return err
 	}
 	_, err := c.probeHiddenPrimaries(ctx, shardsToFence...) // The step waits for the nodes that do not answer.
-	return steps, err
+	return err
 }
 
 // cancel ends operation id, unless it has finished. The leader stops its steps.
 func (c *controller) cancel(ctx context.Context, id, actor string) (adminapi.Operation, error) {
+	outcome, err := c.describeCancellation(ctx, id)
+	if err != nil {
+		return adminapi.Operation{}, err
+	}
 	operation, err := c.operations.update(ctx, id, func(operation *adminapi.Operation) {
-		operation.State, operation.Result = adminapi.StateCanceled, "canceled by "+actor+"; the changes already made remain"
+		operation.State, operation.Result = adminapi.StateCanceled, "canceled by "+actor+"; "+outcome
 	})
 	if err == nil {
 		c.invalidateStoreCopies(ctx, operation.Steps)

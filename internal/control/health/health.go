@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -38,17 +39,37 @@ func (o Observation) BuildStatus() adminapi.Status {
 		Controllers: o.Controllers, StandbyControllers: o.StandbyControllers, FormatHeld: o.IsFormatHeld,
 	}
 	var highestVersion shard.FormatVersion
+	slots := planner.BuildSlotMap(o.Cluster.ShardCount, planner.ListForks(slices.Concat(o.Shards, o.Spares.Shards)))
 	for _, view := range o.Shards {
 		shardStatus := o.describeShard(view.ApplyReports())
-		shardStatus.Replacements = o.Spares.DescribeReplacements(view)
+		shardStatus.Slots, shardStatus.Replacements = append(hashslot.Ranges{}, slots.ListRanges(view.ID)...), o.Spares.DescribeReplacements(view)
 		status.Shards, highestVersion = append(status.Shards, shardStatus), max(highestVersion, shardStatus.FormatVersion)
 	}
 	status.Store, status.Warnings = o.describeStore()
 	spares, spareWarnings := o.describeSpares()
-	status.Spares = spares
+	status.Spares, status.Splits = spares, o.describeSplits()
 	status.Warnings = slices.Concat(status.Warnings, spareWarnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
 		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards), listClockWarnings(status.Shards, o.ControllerID))
 	return status
+}
+
+// describeSplits returns the unfinished splits from or to the observed shards.
+func (o Observation) describeSplits() (statuses []adminapi.SplitStatus) {
+	shards := make(map[int]planner.Shard)
+	for _, view := range o.Spares.Shards {
+		shards[view.ID] = view
+	}
+	for _, id := range slices.Sorted(maps.Keys(shards)) {
+		state := shards[id].Layout.Split
+		if state == nil {
+			continue
+		}
+		status, isListed := planner.SplitView{Source: shards[state.Source], Child: shards[id]}.Describe()
+		if isListed && slices.ContainsFunc(o.Shards, func(view planner.Shard) bool { return view.ID == id || view.ID == state.Source }) {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
 }
 
 // listSpaceWarnings names hosts and not nodes, since the nodes of many shards share a disk.

@@ -70,7 +70,7 @@ func (s scenario) buildStatus() adminapi.Status {
 	if s.editStored != nil {
 		s.editStored(&view.Shard)
 	}
-	return Observation{Cluster: &config.Cluster{Nodes: s.configuredNodes}, HasStore: !s.isStoreDown, Shards: []planner.Shard{view}, Time: time.Unix(1000, 0)}.BuildStatus()
+	return Observation{Cluster: &config.Cluster{ShardCount: 1, Nodes: s.configuredNodes}, HasStore: !s.isStoreDown, Shards: []planner.Shard{view}, Time: time.Unix(1000, 0)}.BuildStatus()
 }
 
 func restartVoter(inherited ...string) func(string, *nodeapi.NodeStatus) {

@@ -146,8 +146,12 @@ func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string, certificate
 	likelyShard := p.likelyShards[nodeID]
 	p.mutex.Unlock()
 	configuredShard, isConfigured := p.configuredShards[nodeID]
-	for offset := range p.shardCount {
-		shardID := (likelyShard + offset) % p.shardCount
+	shardLimit, err := p.readShardLimit(ctx)
+	if err != nil {
+		return Grant{}, err
+	}
+	for offset := range shardLimit {
+		shardID := (likelyShard + offset) % shardLimit
 		layout, err := p.readLayout(ctx, shardID)
 		if err != nil {
 			return Grant{}, err

@@ -17,6 +17,7 @@
 //	boot/N/NODE             shard.BootRecord, left by format version 1
 //	watermarks/N/           shard.Watermarks, left by format version 1
 //	watermarks/N/marks      shard.StoredMarks
+//	control/shard_limit     a number above that of every child shard
 //	control/...             the controllers' leader, operations and events
 //
 // Every node watches its own shards/N/ and all of routes/. The routes repeat

@@ -144,7 +144,7 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 		return "", err
 	}
 	if cluster.ShardCount != shardCount {
-		return "", fmt.Errorf("initialize cluster with shard_count=%d: the store has shard_count=%d, which cannot change", shardCount, cluster.ShardCount)
+		return "", fmt.Errorf("initialize cluster with shard_count=%d: the store has shard_count=%d, which no split changes; keep that value in the cluster file", shardCount, cluster.ShardCount)
 	}
 	return formatStoreID(response.Header, nonce), nil
 }
@@ -157,23 +157,28 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 // primary, its voters must have adopted record.StoreID first (S3), unless
 // record has their origin (S7).
 func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout topology.Layout) error {
-	layout.StoreID = record.StoreID
-	writes, err := s.buildSignatures(shard, layout, &record)
+	swap, value, err := s.buildShardSwap(shard, record, layout)
+	if err == nil {
+		_, err = s.commitSwap(ctx, swap, value)
+	}
 	if err != nil {
 		return fmt.Errorf("replace shard=%d: %w", shard, err)
 	}
-	value := encodeShardRecord(record)
-	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value, append(writes,
+	return nil
+}
+
+// buildShardSwap returns the transaction of ReplaceShard, with the encoding of record as value, and applies writes.
+func (s *Store) buildShardSwap(shard int, record shard.Record, layout topology.Layout, writes ...clientv3.Op) (swap transaction, value string, err error) {
+	layout.StoreID = record.StoreID
+	signatures, err := s.buildSignatures(shard, layout, &record)
+	value = encodeShardRecord(record)
+	return buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value, append(append(writes, signatures...),
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, identityName), record.StoreID),
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, layoutName), encode(layout)),
 		clientv3.OpDelete(s.formatKey(bootPrefix, shard, ""), clientv3.WithPrefix()),
 		clientv3.OpDelete(s.formatKey(watermarksPrefix, shard, ""), clientv3.WithPrefix()),
 		s.buildPrimaryRoute(shard, record),
-		s.buildNodesRoute(shard, layout))...)
-	if _, err := s.commitSwap(ctx, swap, value); err != nil {
-		return fmt.Errorf("replace shard=%d: %w", shard, err)
-	}
-	return nil
+		s.buildNodesRoute(shard, layout))...), value, err
 }
 
 // PutUnavailable sets ShardRoute.Unavailable of the given shards, in as few
@@ -212,5 +217,5 @@ func (s *Store) buildNodesRoute(shard int, layout topology.Layout) clientv3.Op {
 		writeSource = putIfChanged(sourceKey, encode(layout.Source))
 	}
 	writeNodes := putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(nodes)))))
-	return clientv3.OpTxn(nil, []clientv3.Op{writeNodes, writeSource}, nil)
+	return clientv3.OpTxn(nil, append(s.buildSplitWrites(shard, layout), writeNodes, writeSource), nil)
 }

@@ -30,6 +30,8 @@ type SpareStatus struct {
 	// Role and Promotable are those of the last layout that the node has read, if any.
 	Role       shard.Role `json:"role,omitempty"`
 	Promotable bool       `json:"promotable,omitempty"`
+	// MayHaveFork is true if the node's log has the fork that creates its shard, or has not been opened.
+	MayHaveFork bool `json:"may_have_fork,omitempty"`
 }
 
 // GetSpareStatus returns the status of a spare node.

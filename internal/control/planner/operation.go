@@ -16,6 +16,7 @@ const (
 	ProcedureVerify
 	ProcedureReconcile
 	ProcedureRecovery
+	ProcedureSplit
 )
 
 // Operation defines what one kind of request does. Package adminapi defines its fields and its timeout.
@@ -66,6 +67,7 @@ var operations = map[adminapi.Kind]Operation{
 	adminapi.KindPause:          definePause(true),
 	adminapi.KindResume:         definePause(false),
 	adminapi.KindReconcile:      {Procedure: ProcedureReconcile},
+	adminapi.KindSplitShard:     {Procedure: ProcedureSplit},
 	adminapi.KindReparent: {
 		MovesOnlyNamedNodes: true,
 		buildStages:         func(in stageInput) []Stage { return []Stage{buildReparent(in.isNamed, in.To)} },

@@ -34,6 +34,11 @@ func (v SpareView) PlanReplacements() (changes []ReplacementChange) {
 	}
 	var candidates []candidate
 	for _, s := range v.Shards {
+		if s.Layout.Split.IsCanceled() && s.IsStoreCurrent() {
+			if change, found := v.forgetErasedSpares(s); found {
+				changes = append(changes, change)
+			}
+		}
 		if v.describeSuspension(s) != "" {
 			continue
 		}
@@ -62,9 +67,9 @@ func (v SpareView) PlanReplacements() (changes []ReplacementChange) {
 	return changes
 }
 
-// SuspendsReplacements reports whether automatic replacements wait for an operator's request. A verification changes nothing, and may take hours.
+// SuspendsReplacements reports whether automatic replacements wait for an operator's request. A verification or a split changes no member, and may take hours.
 func SuspendsReplacements(request adminapi.Request) bool {
-	return GetOperation(request).Procedure != ProcedureVerify
+	return !slices.Contains([]Procedure{ProcedureVerify, ProcedureSplit}, GetOperation(request).Procedure)
 }
 
 // describeSuspension says why no replacement starts or advances in s, or returns "".
@@ -72,6 +77,8 @@ func (v SpareView) describeSuspension(s Shard) string {
 	switch {
 	case !s.isSettled():
 		return "the shard has no working primary, or needs a recovery"
+	case s.Layout.Split.IsUnfinished():
+		return "the split that creates the shard is unfinished"
 	case s.Layout.Paused:
 		return "the shard is paused"
 	case v.HasOperation[s.ID]:
@@ -155,12 +162,18 @@ func (v SpareView) advanceReplacements(s Shard) (ReplacementChange, bool) {
 			return change, true
 		}
 	}
+	return v.forgetErasedSpares(s)
+}
+
+// forgetErasedSpares frees the withdrawn spare nodes of s that wait for a shard again.
+func (v SpareView) forgetErasedSpares(s Shard) (ReplacementChange, bool) {
+	layout := s.Layout.Clone()
 	for _, spare := range v.Spares {
-		if id := spare.Node.ID; s.Layout.Withdrawn[id] && spare.Reachable && spare.Status.Assignment == nil {
-			return ReplacementChange{Shard: s}.applyEdit(func(layout topology.Layout) { delete(layout.Withdrawn, id) })
+		if spare.Reachable && spare.Status.Assignment == nil {
+			delete(layout.Withdrawn, spare.Node.ID)
 		}
 	}
-	return ReplacementChange{}, false
+	return ReplacementChange{Shard: s, Layout: layout}, len(layout.Withdrawn) < len(s.Layout.Withdrawn)
 }
 
 // advanceReplacement returns the next step of the replacement by spare node id, if it has one now.

@@ -157,6 +157,7 @@ type SpareRequest struct {
 
 // PlanSpareRequests assigns each waiting spare that is a member to its shard, and releases those that were withdrawn.
 // A release erases data, so it needs the layout's record of the withdrawal, and a working primary that no longer counts the node.
+// The node of a canceled split must say itself that it has no fork, since the store may be an old copy.
 func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
 	for _, spare := range v.Spares {
 		id, assignment := spare.Node.ID, spare.Status.Assignment
@@ -166,7 +167,8 @@ func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
 		if shard, isMember := v.FindShardOf(id); isMember && assignment == nil && shard.IsStoreCurrent() {
 			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: nodeapi.Assignment{Shard: shard.ID}})
 		} else if !isMember && assignment != nil && slices.ContainsFunc(v.Shards, func(shard Shard) bool {
-			return shard.ID == assignment.Shard && shard.Layout.Withdrawn[id] && shard.isSettled() && !shard.isInQuorum(id)
+			isCanceledChild := shard.Layout.Split.IsCanceled() && shard.IsStoreCurrent() && !spare.Status.MayHaveFork
+			return shard.ID == assignment.Shard && (isCanceledChild || shard.Layout.Withdrawn[id] && shard.isSettled() && !shard.isInQuorum(id))
 		}) {
 			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: *assignment, IsRelease: true})
 		}

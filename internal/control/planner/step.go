@@ -19,7 +19,7 @@ const RefusalTimeout = 3 * time.Second
 
 // IsFinalRefusal reports whether refusal ends a step whose attempts have all been refused for duration.
 func IsFinalRefusal(refusal error, duration time.Duration) bool {
-	return errors.Is(refusal, ErrSuperseded) || refusal != nil && duration > RefusalTimeout
+	return errors.Is(refusal, ErrSuperseded) || errors.Is(refusal, ErrSplitCanceled) || refusal != nil && duration > RefusalTimeout
 }
 
 // Action is what a StageRunner needs next. It is zero once the present phase is complete.

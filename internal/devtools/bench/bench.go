@@ -25,6 +25,7 @@ import (
 	"example.com/cascade/internal/devtools/bench/load"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // Operation is the kind of request that a benchmark sends.
@@ -65,6 +66,8 @@ type Options struct {
 	// HasCustomerTags gives each account its own hash tag. CrossShardPercent of the payments then go to another of Shards.
 	HasCustomerTags   bool
 	CrossShardPercent int
+	// SplitsShards makes the run split each of Shards, for which it needs Admin and spare hosts.
+	SplitsShards bool
 	// IsCold selects the workload with declines and old duplicates.
 	IsCold bool
 	// HasTimeOrderedIDs ends each payment key in a UUIDv7.
@@ -104,10 +107,13 @@ type source interface {
 
 // stream is the load on one shard.
 type stream struct {
-	shard     int
-	source    source
-	generator *load.Generator
-	chains    map[TransactionKind][]*chain
+	shard   int
+	hashTag string
+	// acknowledgements is nil unless the shard has two streams.
+	acknowledgements *acknowledgementLog
+	source           source
+	generator        *load.Generator
+	chains           map[TransactionKind][]*chain
 }
 
 // Bench sends load to a cluster and remembers what was acknowledged. Its
@@ -172,6 +178,9 @@ func (o *Options) applyDefaults(ctx context.Context) error {
 		return fmt.Errorf("accounts=%d must be at least 2, and value_size=%d, batch_size=%d, pools=%d and check_interval=%d positive",
 			o.AccountCount, o.ValueSize, o.MaxBatchSize, o.PoolCount, o.CheckInterval)
 	}
+	if o.SplitsShards && o.Admin == nil {
+		return errors.New("a split needs the address of a controller")
+	}
 	if len(o.Client.Addresses) > 0 {
 		return nil
 	}
@@ -208,29 +217,42 @@ func (b *Bench) prepareStreams(ctx context.Context) (err error) {
 		}
 	}
 	for _, shard := range b.options.Shards {
-		// One slot per shard, because any two accounts may meet in a payment.
-		hashTag, err := b.findUnusedHashTag(ctx, shard)
-		if err != nil {
-			return fmt.Errorf("choose a hash tag on shard=%d: %w", shard, err)
-		}
-		seed := load.Hash(b.options.Seed, uint64(shard))
-		source, err := b.newSource(hashTag, seed)
-		if err != nil {
+		if err := b.addStreams(ctx, shard); err != nil {
 			return err
 		}
-		b.streams = append(b.streams, stream{shard: shard, source: source, chains: b.newChains(hashTag, seed), generator: &load.Generator{
-			Stream:       shard,
-			MaxBatchSize: b.options.MaxBatchSize,
-			// Many shards at the default tick would spend the cores on wake-ups.
-			Tick: min(time.Duration(len(b.options.Shards))*100*time.Microsecond, 2*time.Millisecond),
-		}})
 	}
 	start := time.Now()
 	if err := b.forEachStream(ctx, func(ctx context.Context, stream stream) error { return stream.source.prepare(ctx) }); err != nil {
 		return fmt.Errorf("load keys: %w", err)
 	}
 	b.logf("loaded %d keys on each of %d shards in %.1f s; seed %d",
-		b.options.AccountCount, len(b.streams), time.Since(start).Seconds(), b.options.Seed)
+		b.options.AccountCount*b.options.getStreamsPerShard(), len(b.options.Shards), time.Since(start).Seconds(), b.options.Seed)
+	return nil
+}
+
+// addStreams gives each stream one slot, because any two of its accounts may meet in a payment.
+func (b *Bench) addStreams(ctx context.Context, shard int) error {
+	hashTags, err := b.chooseHashTags(ctx, shard)
+	if err != nil {
+		return fmt.Errorf("choose a hash tag on shard=%d: %w", shard, err)
+	}
+	for index, hashTag := range hashTags {
+		id := shard + index*hashslot.Count
+		seed := load.Hash(b.options.Seed, uint64(id))
+		added := stream{shard: shard, hashTag: hashTag, chains: b.newChains(hashTag, seed), generator: &load.Generator{
+			Stream:       id,
+			MaxBatchSize: b.options.MaxBatchSize,
+			// Many shards at the default tick would spend the cores on wake-ups.
+			Tick: min(time.Duration(len(b.options.Shards)*len(hashTags))*100*time.Microsecond, 2*time.Millisecond),
+		}}
+		if added.source, err = b.newSource(hashTag, seed); err != nil {
+			return err
+		}
+		if len(hashTags) > 1 {
+			added.acknowledgements = new(acknowledgementLog)
+		}
+		b.streams = append(b.streams, added)
+	}
 	return nil
 }
 

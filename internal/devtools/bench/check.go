@@ -58,7 +58,7 @@ func (b *Bench) Check(ctx context.Context) (Check, error) {
 			check.TransactionCount, err = stream.checkChains(ctx)
 		}
 		if err == nil && b.options.Admin != nil {
-			check.ReplicaCount, err = b.compareReplicas(ctx, stream.shard)
+			check.ReplicaCount, err = b.compareReplicas(ctx, b.client.ShardIndex(stream.hashTag))
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -46,7 +46,7 @@ func (b *Bench) NewReport(scenario string, environment load.Environment) *Report
 		Library:           b.options.Library,
 		Seed:              b.options.Seed,
 		Environment:       environment,
-		ShardCount:        len(b.streams),
+		ShardCount:        len(b.options.Shards),
 		AccountCount:      b.options.AccountCount,
 		ConnectionCount:   b.options.Client.ConnectionCount,
 		MaxBatchSize:      b.options.MaxBatchSize,
@@ -68,6 +68,7 @@ func (r *Result) WriteText(output io.Writer) error {
 		}
 	}
 	r.printEvents(printf)
+	r.printSplits(printf)
 	if len(r.LateCauses) > 0 {
 		printf("\nCAUSE\tPERIODS\tLATE\tLONGEST WAIT MS")
 	}

@@ -60,6 +60,7 @@ type Result struct {
 	// PrimaryChangeCount counts the new epochs in which a request was acknowledged.
 	PrimaryChangeCount int        `json:"primary_changes"`
 	Reparents          *Reparents `json:"reparents,omitempty"`
+	Splits             []Split    `json:"splits,omitempty"`
 	Resources          *Resources `json:"resources,omitempty"`
 }
 
@@ -73,6 +74,7 @@ type Run struct {
 	churner      *churner
 	reparenter   *reparenter
 	churnErr     error
+	splits       []Split
 	regions      []regionRun
 	transactions []transactionRun
 	echoes       []*load.Recorder // Parallel to Schedule.EchoHosts.
@@ -133,6 +135,9 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 	r.startTransactions(ctx, scheduleCtx, TransactionSmall, schedule.AtomicRate)
 	r.startTransactions(ctx, scheduleCtx, TransactionLarge, schedule.LargeWriteRate)
 	r.startEchoes(scheduleCtx)
+	if b.options.SplitsShards {
+		r.startSplits(ctx)
+	}
 	if r.monitor != nil {
 		r.observers.Go(func() { r.monitor.poll(scheduleCtx, r.recorder.Start()) })
 		r.startTokenReads(ctx, scheduleCtx)
@@ -156,9 +161,13 @@ func (r *Run) sendLoad(ctx, scheduleCtx context.Context, stream stream) {
 		contexts[worker] = workerCtx
 	}
 	stream.generator.Send = func(_ context.Context, batch load.Batch) load.Outcome {
-		return stream.source.send(contexts[batch.Worker], batch)
+		outcome := stream.source.send(contexts[batch.Worker], batch)
+		if stream.acknowledgements != nil && outcome.FailedCount < batch.Count {
+			stream.acknowledgements.record(r.bench.client.ShardIndex(stream.hashTag) != stream.shard)
+		}
+		return outcome
 	}
-	stream.generator.Run(scheduleCtx, r.schedule.Rate, r.recorder)
+	stream.generator.Run(scheduleCtx, r.schedule.Rate/float64(r.bench.options.getStreamsPerShard()), r.recorder)
 }
 
 // prepare does everything that can fail before the schedule starts.
@@ -249,7 +258,7 @@ func (r *Run) Stop() Result {
 	r.senders.Wait()
 	r.observers.Wait()
 	r.recorder.Truncate(stopTime)
-	result := Result{Result: r.recorder.Summarize(r.schedule.Rate * float64(len(r.bench.streams)))}
+	result := Result{Result: r.recorder.Summarize(r.schedule.Rate * float64(len(r.bench.options.Shards)))}
 	for _, region := range r.regions {
 		region.recorder.Truncate(stopTime)
 		result.TokenReads = append(result.TokenReads, summarizeRegionReads(region.name, region.readerCount, region.recorder.Summarize(0)))
@@ -261,6 +270,9 @@ func (r *Run) Stop() Result {
 	var planned []Event
 	if r.churner != nil {
 		planned = r.churner.events
+	}
+	for _, split := range r.splits {
+		result.Splits = append(result.Splits, r.summarizeSplit(split, &result.Result))
 	}
 	result.Events = attributeGaps(planned, result.Gaps)
 	result.LateCauses = attributeLatePeriods(result.Events, result.LatePeriods)
@@ -306,6 +318,6 @@ func (b *Bench) Search(ctx context.Context, schedule Schedule) (rate float64, re
 	if passes(0); err != nil {
 		return 0, nil, err
 	}
-	rate = load.SearchRate(results[0].AchievedRate/float64(len(b.streams)), passes)
+	rate = load.SearchRate(results[0].AchievedRate/float64(len(b.options.Shards)), passes)
 	return rate, results, err
 }

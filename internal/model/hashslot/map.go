@@ -54,7 +54,7 @@ func NewEvenMap(shardCount int) *Map { return definition{InitialShardCount: shar
 // Assign returns the map in which child has received ranges in a split, or m itself if it has that
 // split already. Slots that later splits have taken from child stay with their owners.
 func (m *Map) Assign(child int, ranges Ranges) *Map {
-	return m.addSplits(map[int]Ranges{child: ranges})
+	return m.AssignAll(map[int]Ranges{child: ranges})
 }
 
 // Merge returns the map with the splits of both m and other, either of which may be nil. It returns m itself if other adds none.
@@ -62,10 +62,11 @@ func (m *Map) Merge(other *Map) *Map {
 	if m == nil || other == nil || other == m {
 		return cmp.Or(m, other)
 	}
-	return m.addSplits(other.Splits)
+	return m.AssignAll(other.Splits)
 }
 
-func (m *Map) addSplits(splits map[int]Ranges) *Map {
+// AssignAll is Assign for each child of splits.
+func (m *Map) AssignAll(splits map[int]Ranges) *Map {
 	added := map[int]Ranges{}
 	for child, ranges := range splits {
 		if len(ranges) > 0 && m.Splits[child] == nil {

@@ -84,6 +84,8 @@ type Layout struct {
 	Withdrawn map[string]bool `json:"withdrawn,omitempty"`
 	// Source is set while the shard is the child of an unfinished split.
 	Source *SplitSource `json:"source,omitempty"`
+	// Split is set for ever if a split creates or has created the shard.
+	Split *SplitState `json:"split,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }
@@ -91,6 +93,8 @@ type Layout struct {
 // SplitSource names the shard whose nodes give their committed frames and snapshots to those of a child shard.
 type SplitSource struct {
 	Shard int `json:"shard"`
+	// FirstPrimary is the child's Layout.PreferredPrimary. Clients go there until the child publishes a primary.
+	FirstPrimary string `json:"first_primary,omitempty"`
 }
 
 // AllRevoked is the value of Layout.MinIssueTimes that no certificate meets.
@@ -131,7 +135,7 @@ func (l Layout) Equal(other Layout) bool {
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
 		l.MaxRegionLag == other.MaxRegionLag && l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
-		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins) && reflect.DeepEqual(l.Source, other.Source)
+		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins) && reflect.DeepEqual(l.Source, other.Source) && reflect.DeepEqual(l.Split, other.Split)
 }
 
 // AddNode adds node to a result of Clone.

@@ -117,7 +117,9 @@ func (t *Table) mergeLocked() {
 	// Until a child publishes its primary, a voter holds its clients' requests or redirects them.
 	for index := merged.Slots.InitialShardCount; index < len(merged.Shards); index++ {
 		if route := &merged.Shards[index]; route.Primary == "" && len(merged.Slots.ListRanges(index)) > 0 {
-			if voters := route.ListVoters(); len(voters) > 0 {
+			if route.Source != nil && route.Source.FirstPrimary != "" {
+				route.Primary = route.Source.FirstPrimary
+			} else if voters := route.ListVoters(); len(voters) > 0 {
 				route.Primary = voters[0].ID
 			}
 		}

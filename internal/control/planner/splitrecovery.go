@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
+	"example.com/cascade/internal/model/topology"
+)
+
+// This file keeps a recovery from undoing a fork (H6), and from giving slots to a child that has none.
+
+// ForkView is what a recovery knows about the splits of the whole fleet.
+type ForkView struct {
+	shards            []Shard
+	forks             []split.Fork
+	initialShardCount int
+}
+
+// NewForkView takes every shard, those without slots included.
+func NewForkView(shards []Shard, initialShardCount int) ForkView {
+	forks := ListForks(shards)
+	for _, s := range shards {
+		if _, isElected := s.FindElectedPrimary(); isElected {
+			continue
+		}
+		// The child may have seen a commit that only the lost primary knew of.
+		for _, health := range s.Health {
+			for _, fork := range health.Status.Ownership.ListForks() {
+				if health.Reachable && FindFork(forks, fork.Child) == nil {
+					forks = append(forks, fork)
+				}
+			}
+		}
+	}
+	return ForkView{shards, forks, initialShardCount}
+}
+
+// ListForksOf returns the known forks from and to shardID.
+func (v ForkView) ListForksOf(shardID int) []split.Fork {
+	return slices.DeleteFunc(slices.Clone(v.forks), func(fork split.Fork) bool { return fork.Source != shardID && fork.Child != shardID })
+}
+
+// IsUnforkedChild reports whether shardID is a child, and nothing shows that it has got its slots.
+func (v ForkView) IsUnforkedChild(shardID int) bool {
+	return shardID >= v.initialShardCount && FindFork(v.forks, shardID) == nil
+}
+
+// DescribeSplitsOf lists what a forced failover of source does to its unfinished splits. It refuses if a child
+// may have forked with slots that nobody reachable knows, and the request does not confirm that its voters are stopped.
+func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (lines []string, err error) {
+	isRecorded := make(map[int]bool)
+	for _, child := range v.shards {
+		state := child.Layout.Split
+		if isRecorded[child.ID] = state != nil && child.IsStoreCurrent() && source.IsStoreCurrent(); !isRecorded[child.ID] || !state.AwaitsFork() ||
+			state.Source != source.ID || !v.IsUnforkedChild(child.ID) {
+			continue
+		}
+		if state.Phase == topology.SplitCopying {
+			lines = append(lines, fmt.Sprintf("cancel the split into shard %d", child.ID))
+		} else {
+			lines = append(lines, fmt.Sprintf("warning: the log may have forked, so shard %d gets its slots in any case; if it then has no primary, run `cascade force-failover %[1]d`", child.ID))
+		}
+	}
+	for _, node := range source.Layout.ListNodes() {
+		for _, childID := range source.Health[node.ID].Status.SplitChildren {
+			if source.Health[node.ID].Reachable && !isRecorded[childID] && v.IsUnforkedChild(childID) && !request.DryRun {
+				err = cmp.Or(err, v.checkChildStopped(childID, request.ConfirmStopped))
+			}
+		}
+	}
+	return lines, err
+}
+
+func (v ForkView) checkChildStopped(childID int, confirmed []string) error {
+	var child Shard
+	if index := slices.IndexFunc(v.shards, func(s Shard) bool { return s.ID == childID }); index >= 0 {
+		child = v.shards[index]
+	}
+	unconfirmed := child.selectNodes(func(node topology.NodeSpec) bool {
+		return isVoter(node) && !child.Health[node.ID].Reachable &&
+			!slices.ContainsFunc(confirmed, func(target string) bool { return namesNode(target, node, child.Layout.Nodes) })
+	})
+	if voterCount := len(child.selectNodes(isVoter)); 2*len(unconfirmed) < voterCount || voterCount == 0 && len(confirmed) > 0 {
+		return nil
+	}
+	return fmt.Errorf("shard=%d was copying this shard, and may have taken slots from it; start its voters=%v, or stop them and name their zones or region with --confirm-stopped",
+		childID, listIDs(unconfirmed))
+}
+
+// SettleSplit returns the step that keeps the split of child from changing while its source is recovered by force.
+// fork, unless nil, is the known one. A split that may have forked counts as forked, so that its slots never have two owners.
+func SettleSplit(source, child Shard, fork *split.Fork) SplitAction {
+	view, state := SplitView{Source: source, Child: child}, child.Layout.Split
+	reason := fmt.Sprintf("shard %d was recovered by force", source.ID)
+	switch {
+	case !state.AwaitsFork() || state.Source != source.ID:
+		return SplitAction{}
+	case fork != nil:
+		return view.ApplyResult(split.Result{Fork: fork})
+	case state.Phase == topology.SplitForking:
+		return view.ApplyResult(split.Result{Fork: &split.Fork{Split: state.Split, IsImposed: true}, Reason: reason})
+	case state.CancelReason == "":
+		return view.editLayout(func(_ *topology.Layout, state *topology.SplitState) { state.CancelReason = reason })
+	}
+	return SplitAction{}
+}
+
+// PlanWithdrawal returns the record and the layout that cancel the split of a child whose state the store has lost.
+func PlanWithdrawal(child Shard) RecoveryPlan {
+	state := topology.SplitState{Split: split.Split{Child: child.ID}}
+	if child.Layout.Split != nil {
+		state = *child.Layout.Split
+	}
+	return RecoveryPlan{
+		Record: shard.Record{Revision: child.Record.Revision, Configuration: durability.Configuration{Rule: child.Layout.Rule}},
+		Layout: withdrawChild(child.Layout, state, "the store was lost during the split"),
+	}
+}
+
+// KeepForks gives the plan of shardID's recovery the forks from and to it. A recovered child no longer follows its source.
+func (p *RecoveryPlan) KeepForks(shardID int, forks []split.Fork) {
+	if p.IsRebuild {
+		p.Record.SplitID, p.Record.Forks = p.Record.Origin.SplitID, p.Record.Origin.Forks
+	} else {
+		p.Record.Forks = forks
+	}
+	if own := FindFork(forks, shardID); own != nil {
+		p.Record.SplitID = own.ID
+		p.Layout.Source, p.Layout.Split = nil, &topology.SplitState{Split: own.Split, Phase: topology.SplitDone, Fork: own}
+	}
+}

@@ -1,0 +1,42 @@
+package topology
+
+import "example.com/cascade/internal/model/split"
+
+// SplitPhase is how far the controllers have taken a split.
+type SplitPhase string
+
+// A split passes through the first four phases in order. Only the first two can lead to SplitCanceled.
+const (
+	SplitCopying SplitPhase = "copying"
+	// SplitForking is stored before the source is asked to fork, so only its log can tell whether it has.
+	SplitForking  SplitPhase = "forking"
+	SplitForked   SplitPhase = "forked"
+	SplitDone     SplitPhase = "done"
+	SplitCanceled SplitPhase = "canceled"
+)
+
+// SplitState is the state of the split that creates a shard. It must not be changed.
+type SplitState struct {
+	split.Split
+	Phase SplitPhase `json:"phase"`
+	// OperationID names the operation without which the split is canceled.
+	OperationID string `json:"operation_id,omitempty"`
+	// CancelReason, unless empty, ends the split if it has not forked.
+	CancelReason string `json:"cancel_reason,omitempty"`
+	// Fork is set from SplitForked on.
+	Fork *split.Fork `json:"fork,omitempty"`
+}
+
+// AwaitsFork reports whether s, which may be nil, has neither forked nor been canceled.
+func (s *SplitState) AwaitsFork() bool {
+	return s != nil && (s.Phase == SplitCopying || s.Phase == SplitForking)
+}
+
+// IsUnfinished reports whether s, which may be nil, is neither done nor canceled.
+func (s *SplitState) IsUnfinished() bool { return s.AwaitsFork() || s != nil && s.Phase == SplitForked }
+
+// IsCanceled reports whether s, which may be nil, can never fork.
+func (s *SplitState) IsCanceled() bool { return s != nil && s.Phase == SplitCanceled }
+
+// HasSlots is false for the child of a split that has not forked. Only the split itself acts on such a shard.
+func (l Layout) HasSlots() bool { return l.Split == nil || l.Split.Fork != nil }
