@@ -151,8 +151,8 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 		Shard: h.spec.Shard, Engine: d.engine, Replicator: r, ShardClock: h.shardClock, CheckSpace: r.checkSpace,
 		GetSlots: h.getSlots, GetPublishedEpoch: func(shard int) gtid.Epoch { return h.routes.Load().GetPublishedEpoch(shard) },
 		OnEntries:         func(epoch gtid.Epoch, entries []channel.Queued) { r.channels.HandleEntries(epoch, entries) },
-		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7,
-		BatchInterval:     settings.FrameInterval, Registerer: r.registry,
+		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7, PaymentRetention: time.Duration(settings.PaymentRetention),
+		BatchInterval: settings.FrameInterval, Registerer: r.registry,
 	})
 	r.channels = delivery.New(r.ctx, delivery.Options{
 		ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Executor: r.executor, Clock: h.shardClock, GetRoutes: h.routes.Load, Dial: h.Network.Dial, Logger: h.Logger,

@@ -23,13 +23,15 @@ const (
 
 // Entry is one step of the payment Key. With uvarint integers, and a size before each field of bytes:
 //
-//	entry: kind (1 byte), group, amount, key, from, to, memo, legs
+//	entry: kind (1 byte), group, amount, key, from, to, currency, hold, memo, legs
 type Entry struct {
 	Kind Kind
 	// Group identifies the request if the payment is one of several legs, and is otherwise 0.
 	Group               uint64
 	Amount              int64
 	Key, From, To, Memo []byte
+	// Currency is empty if From is a plain balance. Hold is the hold_key of a CAPTURE.
+	Currency, Hold []byte
 	// Legs is set in a group's first promised credit to each destination. It has all its legs, in case the source loses them.
 	Legs Entries
 }
@@ -40,7 +42,7 @@ var ErrMalformed = errors.New("decode channel entry: a field is truncated or out
 // Append appends the encoding of e to buffer.
 func (e *Entry) Append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(e.Kind)), e.Group), uint64(e.Amount))
-	for _, field := range [...][]byte{e.Key, e.From, e.To, e.Memo, e.Legs} {
+	for _, field := range [...][]byte{e.Key, e.From, e.To, e.Currency, e.Hold, e.Memo, e.Legs} {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 	}
 	return buffer
@@ -57,7 +59,7 @@ func (e *Entry) Decode(encoded []byte) (size int) {
 		return 0
 	}
 	e.Kind, e.Group, e.Amount, size = Kind(encoded[0]), group, int64(amount), 1+groupSize+amountSize
-	for _, field := range [...]*[]byte{&e.Key, &e.From, &e.To, &e.Memo, (*[]byte)(&e.Legs)} {
+	for _, field := range [...]*[]byte{&e.Key, &e.From, &e.To, &e.Currency, &e.Hold, &e.Memo, (*[]byte)(&e.Legs)} {
 		length, lengthSize := binary.Uvarint(encoded[size:])
 		if size += lengthSize; lengthSize <= 0 || length > uint64(len(encoded)-size) {
 			return 0

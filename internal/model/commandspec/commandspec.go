@@ -20,7 +20,7 @@ const (
 	FlagStateless
 	// FlagSession marks a command that controls the retries of others.
 	FlagSession
-	// FlagPayment marks TRANSFER.
+	// FlagPayment marks TRANSFER, HOLD and CAPTURE, whose first key stores their outcome.
 	FlagPayment
 	// FlagRemoves marks a write command that only removes data.
 	FlagRemoves
@@ -30,6 +30,10 @@ const (
 	FlagCumulative
 	// FlagCreatesString marks a command that can create a string. Under the payments role it can do nothing else.
 	FlagCreatesString
+	// FlagRepeatable marks a write whose own operands identify it, so that a repetition has no second effect.
+	FlagRepeatable
+	// FlagLedger marks a command that only accounts have.
+	FlagLedger
 )
 
 // Spec describes a command. Positions count from the command name, which is 0.

@@ -14,7 +14,15 @@ var specs = []Spec{
 	{Name: "cascade.require", Arity: 2, Flags: FlagSession},
 
 	// to_key is not declared, because cluster libraries refuse keys of two slots.
-	{Name: "transfer", Arity: -5, Flags: FlagWrite | FlagPayment, FirstKey: 1, LastKey: 2, KeyStep: 1},
+	{Name: "transfer", Arity: -5, Flags: FlagWrite | FlagPayment | FlagRepeatable, FirstKey: 1, LastKey: 2, KeyStep: 1},
+	{Name: "hold", Arity: -6, Flags: FlagWrite | FlagPayment | FlagRepeatable | FlagLedger, FirstKey: 1, LastKey: 2, KeyStep: 1},
+	{Name: "capture", Arity: -5, Flags: FlagWrite | FlagPayment | FlagRepeatable | FlagLedger, FirstKey: 1, LastKey: 2, KeyStep: 1},
+	newSingleKeySpec("release", 2, FlagWrite|FlagRepeatable|FlagLedger),
+	newSingleKeySpec("account.open", -4, FlagWrite|FlagRepeatable|FlagLedger),
+	newSingleKeySpec("account.get", 2, FlagReadOnly|FlagLedger),
+	newSingleKeySpec("account.freeze", 3, FlagWrite|FlagLedger),
+	newSingleKeySpec("statement", -2, FlagReadOnly|FlagElementRange|FlagLedger),
+	newSingleKeySpec("balance", 4, FlagReadOnly|FlagElementRange|FlagLedger),
 	{Name: "cascade.channels", Arity: 1, Flags: FlagReadOnly | FlagElementRange},
 	newSingleKeySpec("atomic", -4, FlagWrite),
 	newSingleKeySpec("withgtid", -3, FlagWrite),

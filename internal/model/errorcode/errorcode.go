@@ -20,11 +20,15 @@ const (
 	Condition     Code = "CONDITION"
 	Conflict      Code = "CONFLICT"
 	CrossSlot     Code = "CROSSSLOT"
+	Currency      Code = "CURRENCY"
 	DiskFull      Code = "DISKFULL"
+	ExceedsHold   Code = "EXCEEDSHOLD"
 	ExecAbort     Code = "EXECABORT"
 	Executed      Code = "EXECUTED"
 	Expired       Code = "EXPIRED"
+	Frozen        Code = "FROZEN"
 	Generic       Code = "ERR"
+	HoldEnded     Code = "HOLDENDED"
 	Immutable     Code = "IMMUTABLE"
 	Insufficient  Code = "INSUFFICIENT"
 	IOError       Code = "IOERR"
@@ -32,6 +36,7 @@ const (
 	Moved         Code = "MOVED"
 	NoAccount     Code = "NOACCOUNT"
 	NoAuth        Code = "NOAUTH"
+	NoHold        Code = "NOHOLD"
 	NoPermission  Code = "NOPERM"
 	NoProtocol    Code = "NOPROTO"
 	NoSession     Code = "NOSESSION"
@@ -84,9 +89,10 @@ var outcomes = map[Code]Outcome{
 	Uncertain: OutcomeUnknown,
 
 	CrossSlot: OutcomeFailed, ExecAbort: OutcomeFailed, Generic: OutcomeFailed, Immutable: OutcomeFailed,
-	NoAccount: OutcomeFailed, Overflow: OutcomeFailed, WrongType: OutcomeFailed,
+	NoAccount: OutcomeFailed, Overflow: OutcomeFailed, WrongType: OutcomeFailed, NoHold: OutcomeFailed,
 
 	Aborted: OutcomeFinal, Condition: OutcomeFinal, Conflict: OutcomeFinal, Executed: OutcomeFinal, Expired: OutcomeFinal, Insufficient: OutcomeFinal,
+	Currency: OutcomeFinal, Frozen: OutcomeFinal, HoldEnded: OutcomeFinal, ExceedsHold: OutcomeFinal,
 }
 
 // Parse returns the code of message, an error reply without its leading '-'.

@@ -5,6 +5,8 @@ package shard
 type Features struct {
 	// HasAtomic is true if ATOMIC is accepted.
 	HasAtomic bool
+	// HasAccounts is true if accounts, holds and statements may be stored.
+	HasAccounts bool
 	// HasChannels is true if a payment may leave its slot.
 	HasChannels bool
 	// RequiresWriteIdentity is true if the role payments refuses WATCH, a MULTI that writes, and each write without an identity.
@@ -26,6 +28,6 @@ func (v FormatVersion) GetFeatures() Features {
 	isVersion5 := v >= FormatVersion5
 	return Features{
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
-		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasSplits: isVersion5,
+		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasAccounts: isVersion5, HasSplits: isVersion5,
 	}
 }

@@ -30,6 +30,20 @@ type Reading struct {
 type Interval struct {
 	// Earliest is zero until a majority of the voters has been heard.
 	Earliest, Latest time.Time
+	// agreed is Latest without this voter's own wall clock, and agreedSteady without any. Both are zero as long as Earliest is.
+	agreed, agreedSteady time.Time
+}
+
+// maxSteadyDrift is how far a steady clock can slew between two exchanges of readings.
+const maxSteadyDrift = 500 * time.Millisecond
+
+// ComputeDeadline returns a time that Earliest reaches no sooner than timeout from now. Latest plus
+// timeout is one too, but Earliest reaches that late if this voter's wall clock is ahead, or if the steady clocks are behind after a stop.
+func (i Interval) ComputeDeadline(timeout time.Duration) time.Time {
+	if i.agreed.IsZero() {
+		return i.Latest.Add(timeout)
+	}
+	return chooseEarlier(chooseEarlier(i.Latest, i.agreed.Add(maxSteadyDrift)).Add(timeout), i.agreedSteady.Add(maxSteadyDrift+timeout+timeout/slewDivisor))
 }
 
 // Clock is one voter's knowledge of the time. It is safe for concurrent use.
@@ -41,7 +55,7 @@ type Clock struct {
 	updatedAt time.Time
 	own       Reading
 	// earliest and latest are the bounds that other voters' readings have given, or zero.
-	earliest, latest time.Time
+	earliest, latest, latestSteady time.Time
 	// Until isStarted, the steady clock shows the wall clock plus startOffset, and supports no bound.
 	isStarted   bool
 	startOffset time.Duration
@@ -128,7 +142,11 @@ func (c *Clock) Now() Interval {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
-	return Interval{Earliest: c.earliest, Latest: c.getLatest()}
+	interval := Interval{Earliest: c.earliest, Latest: c.getLatest()}
+	if !c.earliest.IsZero() {
+		interval.agreed, interval.agreedSteady = chooseLater(c.latest, c.own.Steady), chooseLater(c.latestSteady, c.own.Steady)
+	}
+	return interval
 }
 
 func (c *Clock) getLatest() time.Time {
@@ -151,7 +169,7 @@ func (c *Clock) Synchronize(others []Reading, voterCount int) {
 	}
 	minWall, maxWall := findMajorityRange(wallTimes, majority)
 	minSteady, maxSteady := findMajorityRange(steadyTimes, majority)
-	c.earliest, c.latest = chooseEarlier(minWall, minSteady), chooseLater(maxWall, maxSteady)
+	c.earliest, c.latest, c.latestSteady = chooseEarlier(minWall, minSteady), chooseLater(maxWall, maxSteady), maxSteady
 	// This corrects a voter that was down, or that started with a wrong clock.
 	c.own.Steady = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady)
 }
@@ -162,7 +180,7 @@ func (c *Clock) advance() {
 	steady, maxSlew := c.own.Steady.Add(elapsed), elapsed/slewDivisor
 	c.updatedAt, c.own = now, Reading{Wall: wall, Steady: steady.Add(min(max(wall.Sub(steady), -maxSlew), maxSlew))}
 	if !c.earliest.IsZero() {
-		c.earliest = c.earliest.Add(elapsed)
+		c.earliest, c.latestSteady = c.earliest.Add(elapsed), c.latestSteady.Add(elapsed)
 	}
 	if !c.latest.IsZero() {
 		c.latest = c.latest.Add(elapsed)

@@ -70,6 +70,11 @@ func (e *encoder) appendPayment(line []byte, payment *command.PaymentChange) []b
 	line = e.appendBytes(append(line, ','), "to", payment.To)
 	line = strconv.AppendInt(append(line, `,"amount":`...), payment.Amount, 10)
 	line = e.appendBytes(append(line, ','), "memo", payment.Memo)
+	if len(payment.Hold) > 0 {
+		line = e.appendBytes(append(line, ','), "hold", payment.Hold)
+	} else if payment.TimeoutMs != 0 {
+		line = strconv.AppendInt(append(line, `,"timeout_ms":`...), payment.TimeoutMs, 10)
+	}
 	if line = append(append(line, `,"status":"`...), payment.Status...); payment.Reason != "" {
 		line = append(append(line, `","reason":"`...), payment.Reason...)
 	}

@@ -75,7 +75,7 @@ func (c *Call) TouchMemory() int {
 // IsWrite reports whether the call may write.
 func (c *Call) IsWrite() bool { return c.flags&commandspec.FlagWrite != 0 }
 
-// HasPayment reports whether the call is a TRANSFER, or a transaction with one.
+// HasPayment reports whether the call is a TRANSFER, HOLD or CAPTURE, or a transaction with one.
 func (c *Call) HasPayment() bool { return c.flags&commandspec.FlagPayment != 0 }
 
 // IsIdempotent reports whether the call can be re-sent after an unknown outcome.
@@ -84,7 +84,7 @@ func (c *Call) IsIdempotent() bool {
 	if c.spec == execSpec && c.IsWrite() {
 		return len(c.watches) == 0 && !slices.ContainsFunc(c.queued, func(call *Call) bool { return !call.IsIdempotent() })
 	}
-	return !c.IsWrite() || c.spec == transferSpec || c.hasRequestID()
+	return !c.IsWrite() || c.spec.Flags&commandspec.FlagRepeatable != 0 || c.hasRequestID()
 }
 
 // MayBeResent reports whether the call is a write whose repetition by a library changes nothing. The
@@ -187,7 +187,7 @@ func (c *Call) parse() error {
 func (c *Call) resolve() error {
 	c.wrapper, c.queued, c.conditionCount, c.watches, c.isRestricted = nil, nil, 0, nil, false
 	c.keys, c.slot = c.keys[:0], NoSlot
-	c.number = requestNumber{}
+	c.number, c.mayWriteAnyKey = requestNumber{}, false
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err
 	}
@@ -266,17 +266,18 @@ func (c *Call) addSlot(slot int) error {
 // addQueued appends call to a transaction.
 func (c *Call) addQueued(call *Call) error {
 	c.queued, c.keys, c.flags = append(c.queued, call), append(c.keys, call.keys...), c.flags|call.flags
+	c.mayWriteAnyKey = c.mayWriteAnyKey || call.mayWriteAnyKey
 	return c.addSlot(call.slot)
 }
 
 // resolveFunction replaces "FCALL name key_count operands..." by "name operands...".
 func (c *Call) resolveFunction() error {
 	function := findSpec(c.operands[0])
-	if function != transferSpec && function != atomicSpec && !isWrapper(function) {
+	if function == nil || function != transferSpec && function != atomicSpec && !isWrapper(function) && function.Flags&commandspec.FlagLedger == 0 {
 		return replyError("ERR Function not found")
 	}
 	// A caller may declare to_key too, if it is in the same slot.
-	if keyCount, ok := resp.ParseInteger(c.operands[1]); !ok || keyCount != int64(function.LastKey) && (function != transferSpec || keyCount != toKeyIndex+1) {
+	if keyCount, ok := resp.ParseInteger(c.operands[1]); !ok || keyCount != int64(function.LastKey) && (function != transferSpec && function != captureSpec || keyCount != toKeyIndex+1) {
 		return newReplyError("ERR function '%s' requires numkeys=%d, got '%s'",
 			function.Name, function.LastKey, truncateForError(c.operands[1]))
 	}

@@ -21,6 +21,7 @@ const (
 	ChangeSortedRemove     ChangeOperation = "zrem"
 	ChangeExpirePayments   ChangeOperation = "expire_payments"
 	ChangeExpirePaymentIDs ChangeOperation = "expire_payment_ids"
+	ChangeAccount          ChangeOperation = "account"
 	// ChangeUnknownKey is a member that the first release overwrote without logging its key.
 	ChangeUnknownKey ChangeOperation = "set_member"
 )
@@ -31,6 +32,9 @@ type PaymentChange struct {
 	Amount              int64
 	// Reason is the decline of a payment whose Status is "refunded".
 	Status, Reason string
+	// Hold is the hold_key of a CAPTURE, and TimeoutMs that of a HOLD.
+	Hold      []byte
+	TimeoutMs int64
 }
 
 // WriteChange is one effect of a transaction on what clients can read.
@@ -50,11 +54,14 @@ type Changes struct {
 	collections map[[collectionIDSize]byte]*collection
 }
 
-// IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences, and the progress of channels.
+// IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences, the progress of channels and the ledger's clock.
 func IsSessionOnly(writes []writeset.Write) bool {
 	for _, write := range writes {
 		isElement := write.Kind == writeset.PutElement || write.Kind == writeset.DeleteElement || write.Kind == writeset.DeleteElementRange
 		if !isElement && IsReservedKey(write.Key) && write.Key[len(reservedPrefix)] == reservedOutbound {
+			continue
+		}
+		if isElement && len(write.Key) > 0 && (write.Key[0] == prefixLedgerClock || write.Key[0] == prefixBusyAccount) {
 			continue
 		}
 		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixGroupAge {
@@ -99,8 +106,15 @@ func (c *Changes) addValue(key, encoded []byte) error {
 		return c.addStep(key, encoded)
 	}
 	value, err := decodeValue(encoded)
-	if value.kind == kindString {
-		c.Writes = append(c.Writes, WriteChange{Operation: ChangeSet, Key: key, Value: value.payload})
+	if text, isText := value.getText(); isText {
+		c.Writes = append(c.Writes, WriteChange{Operation: ChangeSet, Key: key, Value: text})
+	}
+	if value.kind == kindAccount && hasNewSettings(value) {
+		var changed account
+		err = changed.decode(value.payload)
+		for _, field := range changed.listSettings() {
+			c.Writes = append(c.Writes, WriteChange{ChangeAccount, key, []byte(field.Name), field.Value})
+		}
 	}
 	if value.kind != kindPayment {
 		return err
@@ -117,17 +131,16 @@ func (c *Changes) addOccupiedKey(encoded []byte) error {
 }
 
 func (c *Changes) addPayment(key []byte, value storedValue) error {
-	record, err := decodePaymentRecord(value)
+	record, terms, err := decodePayment(key, value)
 	if err != nil {
 		return err
 	}
-	terms, err := decodePaymentTerms(record.terms, key)
 	status := record.status.String()
 	if record.status == paymentSent {
 		status = "sent"
 	}
-	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, status, ""})
-	return err
+	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, status, "", terms.holdKey, terms.timeoutMs})
+	return nil
 }
 
 // addStep adds the credits or the refund that the record under a reserved key stands for.
@@ -138,11 +151,11 @@ func (c *Changes) addStep(key, encoded []byte) error {
 		number := batch.Previous.Number
 		for entry := range batch.Entries.List() {
 			if number++; entry.Kind != channel.KindPromise && batch.Rejected.FindReason(number) == 0 {
-				c.Payments = append(c.Payments, PaymentChange{entry.Key, entry.From, entry.To, entry.Memo, entry.Amount, "credited", ""})
+				c.Payments = append(c.Payments, PaymentChange{entry.Key, entry.From, entry.To, entry.Memo, entry.Amount, "credited", "", entry.Hold, 0})
 			}
 		}
 		return err
-	case reservedRefund, reservedCredit, reservedReversal, reservedDebit:
+	case reservedRefund, reservedCredit, reservedReversal, reservedDebit, reservedHoldEnd:
 		value, err := decodeValue(encoded)
 		if err := cmp.Or(err, c.addPayment(key[reservedKeySize:], value)); err != nil {
 			return err
@@ -154,7 +167,7 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			step.Status = "sent"
 		case reservedReversal:
 			step.Status, step.Reason = "reversed", step.Status
-		default:
+		case reservedCredit:
 			step.Status = "credited"
 		}
 	}

@@ -34,6 +34,10 @@ const (
 	prefixBlockedRoute byte = 0x1e
 	prefixBlockedLeg   byte = 0x1f
 	prefixGroupAge     byte = 0x20
+
+	prefixLedgerClock byte = 0x30
+	prefixHoldBucket  byte = 0x31
+	prefixBusyAccount byte = 0x32
 )
 
 // The byte after a collection's id selects one of its indexes.

@@ -82,7 +82,7 @@ func isMemberEqual(e *execution, value storedValue, operands [][]byte) (bool, er
 
 func isMemberAbsent(e *execution, value storedValue, operands [][]byte) (bool, error) {
 	_, found, err := e.findMember(operands[0], value, operands[1])
-	return !found && value.kind != kindString, err
+	return !found && value.kind != kindString && value.kind != kindAccount, err
 }
 
 // findMember returns a field of a hash or payment, or the encoded score of a sorted set's member.

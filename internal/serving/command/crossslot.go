@@ -8,7 +8,7 @@ import (
 // A payment to another slot of this shard is one transaction, like any other. One to
 // another shard is debited here, and its entry in the outbox takes it from there.
 
-const errCrossSlotPayment replyError = "CROSSSLOT to_key may be in another slot only in a TRANSFER of its own or in ATOMIC, not in MULTI, WITHGTID or IDEMPOTENT"
+const errCrossSlotPayment replyError = "CROSSSLOT to_key may be in another slot only in a TRANSFER or CAPTURE of its own or in ATOMIC, not in MULTI, WITHGTID or IDEMPOTENT"
 
 // GetPayeeSlot returns the slot of to_key if the call is a TRANSFER that leaves its slot.
 func (c *Call) GetPayeeSlot() (slot int, isCrossSlot bool) {
@@ -30,11 +30,19 @@ func (c *Call) VisitPayeeSlots(visit func(slot int)) {
 	}
 }
 
-func (c *Call) newEntry(kind channel.Kind) channel.Entry {
-	return channel.Entry{
-		Kind: kind, Amount: c.transfer.amount, Memo: c.transfer.memo,
-		Key: c.operands[paymentKeyIndex], From: c.operands[fromKeyIndex], To: c.operands[toKeyIndex],
+// isLeg reports whether the call is a TRANSFER or a CAPTURE.
+func (c *Call) isLeg() bool { return c.spec == transferSpec || c.spec == captureSpec }
+
+// newEntry returns an entry whose Currency is valid as long as payer is.
+func (c *Call) newEntry(kind channel.Kind, payer balance) channel.Entry {
+	entry := channel.Entry{
+		Kind: kind, Amount: c.transfer.amount, Memo: c.transfer.memo, Currency: payer.getCurrency(),
+		Key: c.operands[paymentKeyIndex], From: c.transfer.from, To: c.operands[toKeyIndex],
 	}
+	if c.spec == captureSpec {
+		entry.Hold = c.operands[holdKeyIndex]
+	}
+	return entry
 }
 
 // sendPayment debits a new payment whose to_key is on the shard destination.
@@ -43,17 +51,19 @@ func (e *execution) sendPayment(call *Call, key paymentKeyState, destination int
 	if err != nil {
 		return err
 	}
-	balance, status := int64(0), key.obstacle
+	payer, status := balance{}, key.obstacle
 	if status == paymentOK {
-		if balance, status, err = e.checkDebit(call); err != nil {
+		if payer, status, err = e.checkDebit(call); err != nil {
 			return err
 		}
 	}
 	if status != paymentOK {
 		return e.declinePayment(call, key, status)
 	}
-	e.putInteger(call.operands[fromKeyIndex], balance-call.transfer.amount)
-	entry := call.newEntry(channel.KindCredit)
+	entry := call.newEntry(channel.KindCredit, payer)
+	if err := e.postDebit(call, payer, &entry); err != nil {
+		return err
+	}
 	key.route = e.appendEntry(head, &entry)
 	e.putPayment(call, key, paymentSent)
 	e.writeTicket(e.newTicket(key.route, e.gtid))

@@ -23,6 +23,19 @@ const (
 	paymentFutureID
 	// paymentSent is no decline: the amount has left the shard, and the record's route leads to the outcome.
 	paymentSent
+	paymentOtherCurrency
+	paymentFrozenTo
+	paymentFrozenFrom
+	paymentNotAccount
+	paymentNoHold
+	paymentHoldEnded
+	paymentExceedsHold
+	paymentSameAccount
+	// These are the states of a hold, and no declines. No record has paymentTimedOut.
+	paymentHeld
+	paymentCaptured
+	paymentReleased
+	paymentTimedOut
 )
 
 var paymentStatuses = [...]struct {
@@ -39,6 +52,24 @@ var paymentStatuses = [...]struct {
 	paymentAborted:      {"aborted", "ABORTED another command of the payment's transaction failed" + errorcode.FinalSuffix},
 	paymentFutureID:     {"futureid", "ERR the UUIDv7 of payment_key is more than 10 minutes in the future of the shard's time" + errorcode.FinalSuffix},
 	paymentSent:         {name: "pending"},
+
+	paymentOtherCurrency: {"currency", "CURRENCY the payer and to_key have different currencies, or only one of them is an account" + errorcode.FinalSuffix},
+	paymentFrozenTo:      {"frozen", "FROZEN to_key is frozen for credits" + errorcode.FinalSuffix},
+	paymentFrozenFrom:    {"frozen", "FROZEN from_key is frozen for debits" + errorcode.FinalSuffix},
+	paymentNotAccount:    {"wrongtype", "WRONGTYPE from_key is no account, and only an account takes holds" + errorcode.FinalSuffix},
+	paymentNoHold:        {"nohold", "NOHOLD hold_key names no hold that was accepted and is retained" + errorcode.FinalSuffix},
+	paymentHoldEnded:     {"holdended", "HOLDENDED the hold was captured or released, or has timed out" + errorcode.FinalSuffix},
+	paymentExceedsHold:   {"exceedshold", "EXCEEDSHOLD amount exceeds the held amount" + errorcode.FinalSuffix},
+	paymentSameAccount:   {"sameaccount", "ERR to_key is the account of the hold; use RELEASE" + errorcode.FinalSuffix},
+	paymentHeld:          {name: "held"},
+	paymentCaptured:      {name: "captured"},
+	paymentReleased:      {name: "released"},
+	paymentTimedOut:      {name: "expired"},
+}
+
+// isPayeeRefusal reports whether checkCredit can return s.
+func (s paymentStatus) isPayeeRefusal() bool {
+	return s >= paymentUnknownTo && s <= paymentNotInteger || s == paymentOtherCurrency || s == paymentFrozenTo
 }
 
 func (s paymentStatus) String() string { return paymentStatuses[s].name }
@@ -47,8 +78,8 @@ func (s paymentStatus) String() string { return paymentStatuses[s].name }
 func (s paymentStatus) getReply() replyError { return paymentStatuses[s].reply }
 
 func findDeclineStatus(reply replyError) (status paymentStatus, found bool) {
-	for status := paymentInsufficient; status < paymentSent; status++ {
-		if status.getReply().trimFinalSuffix() == reply.trimFinalSuffix() {
+	for status := paymentInsufficient; status < paymentHeld; status++ {
+		if status != paymentSent && status.getReply().trimFinalSuffix() == reply.trimFinalSuffix() {
 			return status, true
 		}
 	}

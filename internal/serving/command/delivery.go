@@ -86,7 +86,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 			rejection.Reason, err = e.decideEntry(entry)
 		case rejection.Reason == 0 && entry.Kind != channel.KindPromise:
 			route := paymentRoute{head.ID, rejection.Number}
-			if err = e.forcePayment(route, entry.To, entry.Amount); e.lastBlocked == route {
+			if err = e.forcePayment(route, entry, sideCredit); e.lastBlocked == route {
 				head.LastBlocked = route.number
 			}
 		}
@@ -109,12 +109,12 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 
 // decideEntry credits or promises entry, or returns the reason not to.
 func (e *execution) decideEntry(entry *channel.Entry) (channel.Reason, error) {
-	balance, status, err := e.checkCredit(entry.To, entry.Amount)
+	payee, status, err := e.checkCredit(entry.To, entry.Currency, entry.Amount)
 	if errors.Is(err, storage.ErrHashCollisions) { // No such account can exist, and one payment must not block the channel.
 		return channel.Reason(paymentUnknownTo), nil
 	}
 	if err == nil && status == paymentOK && entry.Kind == channel.KindCredit {
-		e.putInteger(entry.To, balance+entry.Amount)
+		err = e.postAmount(payee, entry, sideCredit)
 	}
 	return channel.Reason(status), err
 }

@@ -6,12 +6,15 @@ type Field struct {
 	Value []byte
 }
 
-// DescribeValue decodes the stored value of key for an operator: a string, or
+// DescribeValue decodes the stored value of key for an operator: a string, an account, or
 // the fields of a payment as HGETALL shows them. It returns nil for other values.
 func DescribeValue(key, encoded []byte) []Field {
 	value, err := decodeValue(encoded)
 	if err == nil && value.kind == kindString {
 		return []Field{{"string", value.payload}}
+	}
+	if described := new(account); err == nil && value.kind == kindAccount && described.decode(value.payload) == nil {
+		return described.describe()
 	}
 	if err == nil && value.kind == kindPayment {
 		if fields, err := decodePaymentFields(key, value); err == nil {

@@ -192,7 +192,7 @@ func (e *execution) overrideDecline(route paymentRoute, entry *channel.Entry, st
 		return false
 	}
 	record, err := decodePaymentRecord(stored)
-	terms := paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}
+	terms := newEntryTerms(entry)
 	if err != nil || record.status == paymentOK || record.status == paymentSent || !bytes.Equal(record.terms, terms.append(nil, entry.Key)) {
 		return false
 	}

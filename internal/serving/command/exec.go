@@ -102,6 +102,11 @@ func (e *execution) abortPayments(queued []*Call, failure commandFailure) error 
 			return commandFailure{leg.index, leg.refusal}.formatAbort()
 		}
 	}
+	if status.isPayeeRefusal() && failed.state.obstacle == paymentOK {
+		if err := e.endRefusedCapture(queued[failed.index]); err != nil {
+			return err
+		}
+	}
 	return commandFailure{failed.index, e.declinePayment(queued[failed.index], failed.state, status)}.formatAbort()
 }
 

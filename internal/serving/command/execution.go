@@ -39,6 +39,11 @@ type execution struct {
 	collector                 *legCollector
 	entryBlock, journalBuffer []byte
 
+	// payer and payee are the accounts of the running payment, and capturedHold its hold.
+	payer, payee            account
+	capturedHold            hold
+	tailBuffer, rootsBuffer []byte
+
 	hasWritten   bool
 	isRestricted bool // See Call.RestrictToPayments.
 	hasRequestID bool // Of the running command, or of its ATOMIC.
@@ -165,6 +170,7 @@ func (e *execution) rollBack() {
 	e.transaction.Rollback()
 	e.hasWritten = false
 	e.primary.idempotencyHorizon = 0 // The discarded writes may have advanced it.
+	e.primary.ledgerClock.isLoaded = false
 	e.primary.watches.discardModified()
 	e.discardChannelChanges()
 	e.precomputation.resetUse()

@@ -251,7 +251,7 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 			progress.credits = append(progress.credits, e.appendEntry(heads[index], leg))
 		} else {
 			progress.setCreditToken(gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
-			err = cmp.Or(e.forcePayment(e.getGroupRoute(group), leg.To, leg.Amount), e.putStep(reservedCredit, e.getGroupRoute(group), leg, paymentOK))
+			err = cmp.Or(e.forcePayment(e.getGroupRoute(group), leg, sideCredit), e.putStep(reservedCredit, e.getGroupRoute(group), leg, paymentOK))
 		}
 	}
 	progress.isReleased = true

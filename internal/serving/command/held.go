@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
-	"example.com/cascade/internal/model/resp"
 )
 
 // A refund or a promised credit cannot be declined. It opens its account again if that was deleted. If the key
@@ -14,7 +13,7 @@ import (
 // Its payment is pending meanwhile. Receipts list the destination's blocked credits, so that the source knows.
 //
 //	totals:  prefixHeld -> the fields of channel.Held (uvarints)
-//	blocked: prefixBlocked, sequence (8 bytes), index (4 bytes) -> amount (varint), route, account
+//	blocked: prefixBlocked, sequence (8 bytes), index (4 bytes) -> postingSide (1 byte), route, channel.Entry
 //	count:   prefixBlockedRoute, channel, number (8 bytes) -> the blocked amounts of that route (uvarint)
 //	remote:  prefixBlockedLeg, channel, number (8 bytes) -> the group of a leg that its destination has blocked (uvarint)
 
@@ -38,42 +37,40 @@ func (e *execution) addHeld(change channel.Held) (channel.Held, error) {
 	return held, err
 }
 
-// tryAddAmount adds amount, which may be negative, to account. An absent one counts as 0.
-func (e *execution) tryAddAmount(account []byte, amount int64) (isAdded bool, err error) {
-	value, err := e.readValue(account)
-	balance, isBalance := int64(0), value.kind == kindAbsent && !value.isDigest
-	if value.kind == kindString {
-		balance, isBalance = resp.ParseInteger(value.payload)
-	}
-	if sum := balance + amount; err == nil && isBalance && (sum > balance) == (amount > 0) {
-		e.putInteger(account, sum)
-		return true, nil
-	}
-	return false, err
-}
-
-// forceAmount adds amount to account now, or as soon as it can.
-func (e *execution) forceAmount(account []byte, amount int64) error {
-	return e.forcePayment(paymentRoute{}, account, amount)
+// forceAmount posts one side of entry now, or as soon as it can.
+func (e *execution) forceAmount(entry *channel.Entry, side postingSide) error {
+	return e.forcePayment(paymentRoute{}, entry, side)
 }
 
 // forcePayment is forceAmount for the payment at route, which is pending until then.
-func (e *execution) forcePayment(route paymentRoute, account []byte, amount int64) error {
-	if isAdded, err := e.tryAddAmount(account, amount); isAdded || err != nil {
+func (e *execution) forcePayment(route paymentRoute, entry *channel.Entry, side postingSide) error {
+	if isPosted, err := e.tryPostAmount(entry, side); isPosted || err != nil {
 		return err
 	}
+	_, _, amount := side.resolve(entry)
 	held, err := e.addHeld(channel.Held{HeldTotal: uint64(amount), BlockedCount: 1})
 	key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{prefixBlocked}, uint64(e.gtid.Sequence)), uint32(held.BlockedCount))
-	e.putElement(key, append(appendRoute(binary.AppendVarint(nil, amount), route), account...))
+	stored := *entry
+	stored.Legs = nil
+	e.putElement(key, stored.Append(appendRoute([]byte{byte(side)}, route)))
 	e.lastBlocked = route
 	return cmp.Or(err, e.addBlockedCount(route, 1))
 }
 
-func decodeBlocked(value []byte) (amount int64, route paymentRoute, account []byte, err error) {
-	amount, size := binary.Varint(value)
-	input := decoder{remaining: value[max(size, 0):]}
-	route = input.readRoute()
-	return amount, route, input.remaining, input.err
+// blockedAmount is a decoded element, to which it refers.
+type blockedAmount struct {
+	side  postingSide
+	route paymentRoute
+	entry channel.Entry
+}
+
+func decodeBlocked(value []byte) (blocked blockedAmount, err error) {
+	input := decoder{remaining: value}
+	blocked.side, blocked.route = postingSide(input.readUvarint()), input.readRoute()
+	if blocked.entry.Decode(input.remaining) == 0 {
+		return blocked, errMalformedRecord
+	}
+	return blocked, nil
 }
 
 func (e *execution) countBlocked(route paymentRoute) (int, error) {
@@ -130,7 +127,8 @@ func (e *execution) unblockLegs(head *channel.Outbound, receipt *channel.Receipt
 func listBlocked(reader Reader) (listed []channel.Blocked, err error) {
 	const maxListedCount = 100
 	err = reader.IterateElements([]byte{prefixBlocked}, []byte{prefixBlocked + 1}, false, func(_, value []byte) bool {
-		amount, _, account, _ := decodeBlocked(value) // retryBlocked reports a malformed one.
+		blocked, _ := decodeBlocked(value) // retryBlocked reports a malformed one.
+		account, _, amount := blocked.side.resolve(&blocked.entry)
 		listed = append(listed, channel.Blocked{Account: string(account), Amount: amount})
 		return len(listed) < maxListedCount
 	})
@@ -158,15 +156,16 @@ func (e *execution) listNextElements(prefix byte, cursor *[]byte) (keys, values 
 func (e *execution) retryBlocked() error {
 	keys, values, err := e.listNextElements(prefixBlocked, &e.primary.blockedCursor)
 	for index := 0; index < len(keys) && err == nil; index++ {
-		amount, route, account, decodeErr := decodeBlocked(values[index])
+		blocked, decodeErr := decodeBlocked(values[index])
 		if decodeErr != nil {
 			return decodeErr
 		}
-		var isAdded bool
-		if isAdded, err = e.tryAddAmount(account, amount); isAdded {
+		var isPosted bool
+		if isPosted, err = e.tryPostAmount(&blocked.entry, blocked.side); isPosted {
+			_, _, amount := blocked.side.resolve(&blocked.entry)
 			e.transaction.DeleteElement(keys[index])
 			_, heldErr := e.addHeld(channel.Held{HeldTotal: -uint64(amount), BlockedCount: -1})
-			err = cmp.Or(err, heldErr, e.addBlockedCount(route, -1))
+			err = cmp.Or(err, heldErr, e.addBlockedCount(blocked.route, -1))
 		}
 	}
 	return err

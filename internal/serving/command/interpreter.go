@@ -14,6 +14,7 @@ package command
 import (
 	"math/big"
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
@@ -83,6 +84,8 @@ type Settings struct {
 	Shard int
 	// RequiresTimedKeys refuses a new payment unless its key ends in a UUIDv7.
 	RequiresTimedKeys bool
+	// PaymentRetention, unless 0, bounds the timeout of a hold.
+	PaymentRetention time.Duration
 	// GetHistory, if set, returns a recent committed history.
 	GetHistory func() gtid.Set
 	// CheckSpace, if set, returns an error while the disk is too full for more data.
@@ -113,7 +116,8 @@ type primaryState struct {
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
 	// These are the cursors of listNextElements.
-	blockedCursor, waitingCursor, displacedCursor []byte
+	blockedCursor, waitingCursor, displacedCursor, busyAccountCursor []byte
+	ledgerClock                                                      ledgerClockCache
 }
 
 // NewInterpreter returns an Interpreter that has executed nothing.
@@ -129,16 +133,9 @@ func NewInterpreter(settings Settings) *Interpreter {
 // An error is ErrFenced, a *ChannelError, or one that transaction returned. Its writes are then rolled back, and
 // the caller must discard the reply.
 func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transaction Transaction, reply *resp.Writer) error {
-	e := &i.execution
-	e.begin(transaction, reply)
-	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
+	e := i.begin(transaction, reply)
 	e.isRestricted, e.precomputation = call.isRestricted, precomputation
 	precomputation.resetUse()
-	if e.gtid.Epoch != i.state.epoch {
-		// Another primary may have written since the previous call.
-		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
-	}
-	e.savedUnflushedSize = i.state.unflushedSize
 	err := e.checkFence(call)
 	if err == nil {
 		err = e.runRequest(call)
@@ -152,6 +149,18 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	e.precomputation, e.collector = nil, nil
 	i.state.watches.commitModified()
 	return err
+}
+
+func (i *Interpreter) begin(transaction Transaction, reply *resp.Writer) *execution {
+	e := &i.execution
+	e.begin(transaction, reply)
+	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
+	if e.gtid.Epoch != i.state.epoch {
+		// Another primary may have written since the previous call.
+		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
+	}
+	e.savedUnflushedSize = i.state.unflushedSize
+	return e
 }
 
 // GetEntries returns what the last Execute has added to the outbox. The slice is reused, but not its entries' bytes.

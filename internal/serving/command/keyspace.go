@@ -1,7 +1,7 @@
 package command
 
 func runDelete(e *execution, call *Call) error {
-	if err := e.checkDeletePermission(call.keys); err != nil {
+	if err := e.checkDeletable(call.keys); err != nil {
 		return err
 	}
 	deletedCount := 0

@@ -38,10 +38,10 @@ func (c *Call) checkCrossSlotLegs() error {
 		switch {
 		case crossSlotCount > MaxCrossSlotLegCount:
 			return newReplyError("ERR index=%d more than %d payments have a to_key in another slot", index, MaxCrossSlotLegCount)
-		case command.spec != transferSpec && command.flags&commandspec.FlagWrite != 0:
-			return newReplyError("ERR index=%d an ATOMIC with a to_key in another slot takes only conditions, reads and TRANSFER, because a refund could not undo '%s'",
+		case !command.isLeg() && command.flags&commandspec.FlagWrite != 0:
+			return newReplyError("ERR index=%d an ATOMIC with a to_key in another slot takes only conditions, reads and TRANSFER or CAPTURE, because a refund could not undo '%s'",
 				index, command.spec.Name)
-		case command.spec != transferSpec:
+		case !command.isLeg():
 		case paymentKeys[string(command.operands[paymentKeyIndex])]:
 			return newReplyError("ERR index=%d repeats a payment_key, which an ATOMIC with a to_key in another slot may not", index)
 		default:
@@ -63,7 +63,7 @@ type legCollector struct {
 // checkLegChannels returns the number of the call's payments, and whether one leaves the shard. All their channels must be open.
 func (e *execution) checkLegChannels(call *Call) (legCount int, leavesShard bool, err error) {
 	for _, command := range call.queued {
-		if command.spec != transferSpec {
+		if !command.isLeg() {
 			continue
 		}
 		legCount++
@@ -104,7 +104,7 @@ func runCrossSlotBody(e *execution, call *Call) error {
 		return e.startGroup(collector, refusal)
 	}
 	for _, leg := range collector.legs {
-		if err := e.forceAmount(leg.To, leg.Amount); err != nil {
+		if err := e.forceAmount(&leg, sideCredit); err != nil {
 			return err
 		}
 	}
@@ -122,7 +122,7 @@ func (e *execution) checkLocalPayees(legs []channel.Entry) (legRefusal, error) {
 	amountByPayee := map[string]int64{}
 	for index, leg := range legs {
 		if amountByPayee[string(leg.To)] += leg.Amount; e.primary.GetKeyOwner(leg.To) == e.primary.Shard {
-			if _, status, err := e.checkCredit(leg.To, amountByPayee[string(leg.To)]); status != paymentOK || err != nil {
+			if _, status, err := e.checkCredit(leg.To, leg.Currency, amountByPayee[string(leg.To)]); status != paymentOK || err != nil {
 				return legRefusal{index, status}, err
 			}
 		}
@@ -135,12 +135,15 @@ func (e *execution) declineLegs(commands []*Call, refusal legRefusal) (abort err
 	e.rollBack()
 	legIndex := 0
 	for index, command := range commands {
-		if command.spec != transferSpec {
+		if !command.isLeg() {
 			continue
 		}
 		status := paymentAborted
 		if legIndex == refusal.index {
 			status, abort = refusal.status, commandFailure{index, refusal.status.getReply()}.formatAbort()
+		}
+		if err := e.endRefusedCapture(command); err != nil {
+			return err
 		}
 		e.putPayment(command, paymentKeyState{}, status)
 		legIndex++
@@ -150,11 +153,12 @@ func (e *execution) declineLegs(commands []*Call, refusal legRefusal) (abort err
 
 // debitLeg is runTransfer for a new payment of an ATOMIC that has a collector.
 func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
-	leg, collector := call.newEntry(channel.KindPromisedCredit), e.collector
-	balance, status := int64(0), key.obstacle
+	payer, status := balance{}, key.obstacle
 	if status == paymentOK {
-		balance, status, err = e.checkDebit(call)
+		payer, status, err = e.checkDebit(call)
 	}
+	leg, collector := call.newEntry(channel.KindPromisedCredit, payer), e.collector
+	leg.Currency = bytes.Clone(leg.Currency)
 	earlierAmount := collector.amountByPayee[string(leg.To)]
 	if status == paymentOK && earlierAmount > math.MaxInt64-leg.Amount {
 		status = paymentOverflow
@@ -165,7 +169,9 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 	if status != paymentOK {
 		return e.declinePayment(call, key, status)
 	}
-	e.putInteger(leg.From, balance-leg.Amount)
+	if err := e.postDebit(call, payer, &leg); err != nil {
+		return err
+	}
 	if leg.Group, key.route = collector.route.number, collector.route; leg.Group != 0 {
 		status = paymentSent
 	}
@@ -179,7 +185,7 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 func (e *execution) findDeclinedLeg(commands []*Call) error {
 	var abort error
 	for index, command := range commands {
-		if command.spec != transferSpec {
+		if !command.isLeg() {
 			continue
 		}
 		_, err := e.findPayment(command)
@@ -206,7 +212,7 @@ func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate b
 	ticket, pendingRoutes := Ticket{token: e.newToken(stored.gtid), IsDecided: true}, map[paymentRoute]bool{}
 	var creditTokens []gtid.Token
 	for index, command := range commands {
-		if command.spec != transferSpec {
+		if !command.isLeg() {
 			continue
 		}
 		state, err := e.findPayment(command)

@@ -119,7 +119,7 @@ func (e *execution) discardChannelChanges() {
 func (e *execution) appendEntry(end *outboundEnd, entry *channel.Entry) paymentRoute {
 	const blockSize, maxEntryOverhead, maxChunkOverhead = 32 << 10, 64, 384
 	// The entries outlive the transaction, and share blocks of memory to spare it an allocation.
-	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Memo) + len(entry.Legs) + maxEntryOverhead; cap(e.entryBlock) < size {
+	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Currency) + len(entry.Hold) + len(entry.Memo) + len(entry.Legs) + maxEntryOverhead; cap(e.entryBlock) < size {
 		e.entryBlock = make([]byte, 0, max(size, blockSize))
 	}
 	encoded := entry.Append(e.entryBlock)

@@ -12,9 +12,9 @@ import (
 
 // paymentRecord is the stored outcome of a TRANSFER. With uvarint integers:
 //
-//	record:  status, epoch, sequence, Unix time in ms (except in kindVersion1Payment), route (if paymentSent), terms
+//	record:  status, epoch, sequence, Unix time in ms (except in kindVersion1Payment), route (if paymentSent), deadline (if paymentHeld), terms
 //	route:   source, destination, number
-//	terms:   amount, account (from), account (to), memo bytes
+//	terms:   for HOLD and CAPTURE 0, timeout, account (hold_key); then amount, account (from), account (to), memo bytes
 //	account: length of the prefix shared with payment_key, suffix length, suffix bytes
 //
 // The shared prefix is normally the hash tag. The encoding of the terms is
@@ -24,19 +24,28 @@ type paymentRecord struct {
 	gtid   gtid.GTID
 	timeMs int64
 	route  paymentRoute
-	terms  []byte
+	// deadlineMs is on the scale of the hold horizon.
+	deadlineMs int64
+	terms      []byte
 }
 
-// paymentTerms holds the parameters of a TRANSFER.
+// paymentTerms holds the parameters of a TRANSFER. A HOLD has timeoutMs instead of to, and a CAPTURE also has holdKey.
 type paymentTerms struct {
-	amount         int64
-	from, to, memo []byte
+	amount, timeoutMs       int64
+	from, to, memo, holdKey []byte
+}
+
+// newEntryTerms returns the terms of the request that has made entry.
+func newEntryTerms(entry *channel.Entry) paymentTerms {
+	return paymentTerms{amount: entry.Amount, from: entry.From, to: entry.To, memo: entry.Memo, holdKey: entry.Hold}
 }
 
 func (r paymentRecord) append(buffer []byte) []byte {
 	buffer = appendGTID(binary.AppendUvarint(buffer, uint64(r.status)), r.gtid)
 	if buffer = binary.AppendUvarint(buffer, uint64(r.timeMs)); r.status == paymentSent {
 		buffer = appendRoute(buffer, r.route)
+	} else if r.status == paymentHeld {
+		buffer = binary.AppendUvarint(buffer, uint64(r.deadlineMs))
 	}
 	return append(buffer, r.terms...)
 }
@@ -50,6 +59,9 @@ func (d *decoder) readRoute() paymentRoute {
 }
 
 func (t paymentTerms) append(buffer, paymentKey []byte) []byte {
+	if t.timeoutMs != 0 || len(t.holdKey) > 0 {
+		buffer = appendAccount(binary.AppendUvarint(append(buffer, 0), uint64(t.timeoutMs)), t.holdKey, paymentKey)
+	}
 	buffer = binary.AppendUvarint(buffer, uint64(t.amount))
 	buffer = appendAccount(buffer, t.from, paymentKey)
 	buffer = appendAccount(buffer, t.to, paymentKey)
@@ -81,16 +93,24 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 	}
 	if record.status == paymentSent {
 		record.route = input.readRoute()
+	} else if record.status == paymentHeld {
+		record.deadlineMs = int64(input.readUvarint())
 	}
 	record.terms = input.remaining
 	return record, input.err
 }
 
-// readPaymentFields is decodePaymentFields with the present status of a payment that has left the shard.
+// readPaymentFields is decodePaymentFields with the present status of a hold, or of a payment that has left the shard.
 func (e *execution) readPaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
 	fields, err := decodePaymentFields(paymentKey, value)
 	if record, _ := decodePaymentRecord(value); err == nil && record.status != paymentOK {
-		err = e.updateRecord(paymentKey, &record)
+		if record.status == paymentHeld {
+			var present hold
+			present, err = e.readHold(paymentKey)
+			record.status = present.status
+		} else {
+			err = e.updateRecord(paymentKey, &record)
+		}
 		fields[slices.IndexFunc(fields, func(field Field) bool { return field.Name == "status" })].Value = []byte(record.status.String())
 	}
 	return fields, err
@@ -98,11 +118,10 @@ func (e *execution) readPaymentFields(paymentKey []byte, value storedValue) ([]F
 
 // decodePaymentFields copies the fields out of value.
 func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
-	record, err := decodePaymentRecord(value)
+	record, terms, err := decodePayment(paymentKey, value)
 	if err != nil {
 		return nil, err
 	}
-	terms, err := decodePaymentTerms(record.terms, paymentKey)
 	fields := []Field{
 		{"from", terms.from},
 		{"to", terms.to},
@@ -114,13 +133,32 @@ func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) 
 	if value.encoding != kindVersion1Payment {
 		fields = append(fields, Field{"time", strconv.AppendInt(nil, record.timeMs, 10)})
 	}
+	if terms.timeoutMs != 0 {
+		fields[1] = Field{"timeout", strconv.AppendInt(nil, terms.timeoutMs, 10)}
+	} else if len(terms.holdKey) > 0 {
+		fields = append(fields, Field{"hold", terms.holdKey})
+	}
 	return fields, err
+}
+
+// decodePayment returns terms whose memo refers to value.
+func decodePayment(paymentKey []byte, value storedValue) (paymentRecord, paymentTerms, error) {
+	record, err := decodePaymentRecord(value)
+	if err != nil {
+		return record, paymentTerms{}, err
+	}
+	terms, err := decodePaymentTerms(record.terms, paymentKey)
+	return record, terms, err
 }
 
 // decodePaymentTerms returns terms whose memo refers to encoded.
 func decodePaymentTerms(encoded, paymentKey []byte) (paymentTerms, error) {
 	input := decoder{remaining: encoded}
-	terms := paymentTerms{amount: int64(input.readUvarint()), from: input.readAccount(paymentKey), to: input.readAccount(paymentKey)}
+	terms := paymentTerms{amount: int64(input.readUvarint())}
+	if terms.amount == 0 {
+		terms.timeoutMs, terms.holdKey, terms.amount = int64(input.readUvarint()), input.readAccount(paymentKey), int64(input.readUvarint())
+	}
+	terms.from, terms.to = input.readAccount(paymentKey), input.readAccount(paymentKey)
 	terms.memo = input.remaining
 	return terms, input.err
 }

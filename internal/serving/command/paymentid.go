@@ -15,6 +15,11 @@ const maxClockLead = 10 * time.Minute
 // checkNewPaymentKey is findPayment for a key without a record. It returns the key's obstacle.
 func (e *execution) checkNewPaymentKey(call *Call, isOccupied bool) (paymentStatus, error) {
 	key, operands := call.operands[paymentKeyIndex], &call.transfer
+	if call.spec != transferSpec {
+		if err := e.checkLedgerVersion(call); err != nil {
+			return paymentOK, err
+		}
+	}
 	if operands.hasKeyTime && operands.keyTime < e.transaction.Horizons().Time {
 		return paymentOK, errPaymentExpired
 	}

@@ -48,7 +48,7 @@ func (c *Call) checkIdentity() error {
 		return errWatchForbidden
 	case c.spec == execSpec && c.hasQueuedWrite():
 		return errMultiForbidden
-	case c.spec.Flags&commandspec.FlagWrite == 0, c.spec.Flags&(commandspec.FlagPayment|commandspec.FlagCreatesString|commandspec.FlagEditsString|commandspec.FlagSession) != 0, c.hasRequestID():
+	case c.spec.Flags&commandspec.FlagWrite == 0, c.spec.Flags&(commandspec.FlagPayment|commandspec.FlagRepeatable|commandspec.FlagCreatesString|commandspec.FlagEditsString|commandspec.FlagSession) != 0, c.hasRequestID():
 		return nil
 	default:
 		return c.newIdentityError()
@@ -101,17 +101,27 @@ func (e *execution) checkLateIdentity(call *Call) error {
 	return call.checkIdentity()
 }
 
-func (e *execution) checkDeletePermission(keys [][]byte) error {
+// checkDeletable refuses an account and a hold that has not ended under any role.
+func (e *execution) checkDeletable(keys [][]byte) error {
 	if !e.isRestricted {
-		return nil
-	}
-	for _, key := range keys {
-		value, err := e.getValue(key)
-		if err != nil {
+		if err := e.loadLedgerClock(); err != nil || !e.primary.ledgerClock.isStored {
 			return err
 		}
-		if value.kind == kindString || value.kind == kindPayment {
+	}
+	for _, key := range keys {
+		switch value, err := e.getValue(key); {
+		case err != nil:
+			return err
+		case value.kind == kindAccount:
+			return errAccountImmutable
+		case e.isRestricted && (value.kind == kindString || value.kind == kindPayment):
 			return errDeleteForbidden
+		case value.kind == kindPayment:
+			if target, err := e.readHold(key); err != nil {
+				return err
+			} else if target.status == paymentHeld {
+				return replyError("IMMUTABLE the key holds a hold that has not ended; end it with RELEASE first")
+			}
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/base/bulk"
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -75,9 +76,14 @@ func NewPrecomputation(call *Call) *Precomputation {
 	return p
 }
 
-// findLinkedToPayments returns each TRANSFER, and each command that a chain of shared keys links to one.
+// findLinkedToPayments returns each payment and each write of an account, and each command that a chain of shared keys links to one.
 func findLinkedToPayments(commands []*Call) map[*Call]bool {
-	unvisited := slices.DeleteFunc(slices.Clone(commands), func(command *Call) bool { return !command.HasPayment() })
+	unvisited := slices.DeleteFunc(slices.Clone(commands), func(command *Call) bool {
+		return !command.HasPayment() && (command.flags&commandspec.FlagLedger == 0 || !command.IsWrite())
+	})
+	if slices.ContainsFunc(commands, func(command *Call) bool { return command.mayWriteAnyKey }) {
+		unvisited = slices.Clone(commands)
+	}
 	if len(unvisited) == 0 {
 		return nil
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
-	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -66,10 +65,10 @@ func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch)
 		case entry.Kind == channel.KindPromise:
 		case settled == 0:
 			head.CreditedTotal += uint64(entry.Amount)
-			err = cmp.Or(e.forceAmount(entry.To, entry.Amount), e.putStep(reservedCredit, route, entry, paymentOK))
+			err = cmp.Or(e.forceAmount(entry, sideCredit), e.putStep(reservedCredit, route, entry, paymentOK))
 		case decided == 0:
 			head.CreditedTotal -= uint64(entry.Amount)
-			err = cmp.Or(e.forceAmount(entry.To, -entry.Amount), e.putStep(reservedReversal, route, entry, paymentStatus(settled)))
+			err = cmp.Or(e.forceAmount(entry, sideReversedCredit), e.putStep(reservedReversal, route, entry, paymentStatus(settled)))
 		}
 	}
 	if err != nil || !hasChanged {
@@ -161,11 +160,11 @@ func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRej
 	if isAdopted, err := e.adoptDebit(route, entry); isAdopted || err != nil {
 		return err
 	}
-	if err := e.forceAmount(entry.From, -entry.Amount); err != nil {
+	if err := cmp.Or(e.restoreCapture(entry), e.forceAmount(entry, sideRestoredDebit)); err != nil {
 		return err
 	}
-	account, err := e.readValue(entry.From)
-	if balance, _ := resp.ParseInteger(account.payload); balance < 0 && !isRejected && !slices.Contains(result.Overdrafts, string(entry.From)) {
+	payer, _, err := e.getBalance(entry.From, &e.payer, paymentUnknownFrom)
+	if payer.isOverdrawn() && !isRejected && !slices.Contains(result.Overdrafts, string(entry.From)) {
 		result.Overdrafts = append(result.Overdrafts, string(entry.From))
 	}
 	if err != nil {
@@ -180,7 +179,7 @@ func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRej
 		result.Unrecorded = append(result.Unrecorded, string(entry.Key))
 		return cmp.Or(err, e.putStep(reservedDebit, route, entry, paymentOK))
 	}
-	record := e.newPaymentRecord(paymentTerms{entry.Amount, entry.From, entry.To, entry.Memo}.append(nil, entry.Key), paymentSent)
+	record := e.newPaymentRecord(newEntryTerms(entry).append(nil, entry.Key), paymentSent)
 	record.route = route
 	e.putRecord(entry.Key, record, e.primary.RequiresTimedKeys && hasKeyTime)
 	return nil

@@ -28,6 +28,11 @@ const (
 	reservedCredit   = 'c'
 	reservedReversal = 'v'
 	reservedDebit    = 'd'
+
+	// See hold.go and statementlog.go.
+	reservedHoldEnd = 'h'
+	reservedPage    = 'p'
+	reservedLine    = 'l'
 )
 
 // paymentRoute names the entry of a payment. For one of several legs, both shards are the source, and number is that of the group.
@@ -55,11 +60,11 @@ func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry,
 	if err := cmp.Or(memoErr, err); err != nil {
 		return err
 	}
-	if memo == nil {
-		memo = entry.Memo
+	terms := newEntryTerms(entry)
+	if memo != nil {
+		terms.memo = memo
 	}
-	terms := paymentTerms{entry.Amount, entry.From, entry.To, memo}
-	e.reservedSize += len(memo)
+	e.reservedSize += len(terms.memo)
 	e.putRecord(newReservedKey(kind, route, entry.Key), e.newPaymentRecord(terms.append(nil, entry.Key), status), payment.encoding == kindTimedPayment)
 	return nil
 }

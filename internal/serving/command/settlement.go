@@ -88,7 +88,7 @@ func (e *execution) compareEnds(head *channel.Outbound, receipt *channel.Receipt
 }
 
 func isRejectionReason(reason channel.Reason) bool {
-	return paymentStatus(reason) >= paymentUnknownTo && paymentStatus(reason) <= paymentNotInteger
+	return paymentStatus(reason).isPayeeRefusal()
 }
 
 // findPosition returns the position after the entry number, which is from head.Settled to the last chunk.
@@ -188,7 +188,7 @@ func (e *execution) settleEntry(head *channel.Outbound, entry *channel.Entry, re
 }
 
 func (e *execution) refundPayment(route paymentRoute, entry *channel.Entry, status paymentStatus) error {
-	if err := e.forcePayment(route, entry.From, entry.Amount); err != nil {
+	if err := e.forcePayment(route, entry, sideRefund); err != nil {
 		return err
 	}
 	return e.putStep(reservedRefund, route, entry, status)

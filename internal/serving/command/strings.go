@@ -8,13 +8,13 @@ import (
 )
 
 func runGet(e *execution, call *Call) error {
-	text, found, err := e.getString(call.operands[0])
+	text, found, err := e.readText(call.operands[0])
 	e.writeOptionalBulk(text, found)
 	return err
 }
 
 func runStringLength(e *execution, call *Call) error {
-	text, _, err := e.getString(call.operands[0])
+	text, _, err := e.readText(call.operands[0])
 	e.writeCount(len(text))
 	return err
 }
@@ -26,7 +26,7 @@ func runMultiGet(e *execution, call *Call) error {
 		if err != nil {
 			return err
 		}
-		e.writeOptionalBulk(value.payload, value.kind == kindString)
+		e.writeOptionalBulk(value.getText())
 		if err := e.checkReplySize(); err != nil {
 			return err
 		}
@@ -80,7 +80,8 @@ func (o setOptions) isSatisfied(previous storedValue) bool {
 	case setIfPresent:
 		return previous.kind != kindAbsent
 	case setIfEqual:
-		return previous.kind == kindString && bytes.Equal(previous.payload, o.comparison)
+		text, isText := previous.getText()
+		return isText && bytes.Equal(text, o.comparison)
 	default:
 		return true
 	}
@@ -93,11 +94,12 @@ func (e *execution) setString(key, text []byte, options setOptions) (isSet bool,
 		return false, err
 	}
 	requiresString := options.returnsPrevious || options.condition == setIfEqual
-	if requiresString && previous.kind != kindString && previous.kind != kindAbsent {
+	previousText, isText := previous.getText()
+	if requiresString && !isText && previous.kind != kindAbsent {
 		return false, errWrongType
 	}
 	if options.returnsPrevious {
-		e.writeOptionalBulk(previous.payload, previous.kind == kindString)
+		e.writeOptionalBulk(previousText, isText)
 	}
 	if !options.isSatisfied(previous) {
 		return false, nil
@@ -112,6 +114,8 @@ func (e *execution) checkReplaceable(previous storedValue) error {
 	switch {
 	case previous.kind == kindPayment:
 		return errImmutable
+	case previous.kind == kindAccount:
+		return errAccountImmutable
 	case previous.kind == kindAbsent || !e.isRestricted:
 		return nil
 	case e.hasRequestID:

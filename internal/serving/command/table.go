@@ -16,7 +16,11 @@ var (
 	unwatchSpec       = define("unwatch", implementation{run: runQueuedUnwatch})
 	tokenWatchSpec    = define("cascade.watch", implementation{parse: parseTokenWatch, run: runTokenWatch})
 	requireSpec       = define("cascade.require", implementation{})
-	transferSpec      = define("transfer", implementation{parse: parseTransfer, run: runTransfer})
+	transferSpec      = define("transfer", implementation{})
+	holdSpec          = define("hold", implementation{})
+	captureSpec       = define("capture", implementation{})
+	releaseSpec       = define("release", implementation{parse: parseRelease, run: runRelease})
+	balanceAtSpec     = define("balance", implementation{})
 	atomicSpec        = define("atomic", implementation{})
 	withGTIDSpec      = define("withgtid", implementation{run: runWithGTID})
 	idempotentSpec    = define("idempotent", implementation{run: runIdempotent})
@@ -32,6 +36,11 @@ var (
 var definitions = orderDefinitions([]*definition{
 	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, tokenWatchSpec, requireSpec,
 	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, sessionSpec, numberedSpec, fenceSpec, fcallSpec, fcallReadOnlySpec,
+	holdSpec, captureSpec, releaseSpec, balanceAtSpec,
+	define("account.open", implementation{parse: parseAccountOpen, run: runAccountOpen}),
+	define("account.get", implementation{run: runAccountGet}),
+	define("account.freeze", implementation{parse: parseAccountFreeze, run: runAccountFreeze}),
+	define("statement", implementation{run: runStatement}),
 	define("cascade.channels", implementation{run: runChannels}),
 	define("ping", implementation{run: runPing}),
 	define("cascade.deadline", implementation{parse: parseDeadline, run: runDeadline}),
@@ -94,6 +103,14 @@ var definitions = orderDefinitions([]*definition{
 	define("zpopmin", implementation{run: newPopHandler(ascending)}),
 	define("zpopmax", implementation{run: newPopHandler(descending)}),
 })
+
+// These implementations refer to their own definitions.
+func init() {
+	transferSpec.implementation = implementation{parse: parseTransfer, run: runTransfer}
+	holdSpec.implementation = implementation{parse: parseHold, run: runHold}
+	captureSpec.implementation = implementation{parse: parseCapture, run: runTransfer}
+	balanceAtSpec.implementation = implementation{parse: parseBalanceAt, run: runBalanceAt}
+}
 
 // define panics unless commandspec has the command name.
 func define(name string, implementation implementation) *definition {

@@ -32,7 +32,7 @@ func (c *Call) VisitTargets(visit func(Target)) {
 		}
 	default:
 		for index, key := range c.keys {
-			visit(Target{Key: key, IsAdditive: isAdditive || c.channelResult != nil || c.spec == transferSpec && index != paymentKeyIndex})
+			visit(Target{Key: key, IsAdditive: isAdditive || c.channelResult != nil || c.HasPayment() && index != paymentKeyIndex})
 		}
 	}
 }

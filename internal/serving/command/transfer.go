@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"cmp"
-	"math"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/commandspec"
@@ -27,56 +26,82 @@ const (
 	errPaymentExpired  replyError = "EXPIRED payment_key is older than payment_retention, or its record was deleted; this attempt did nothing"
 )
 
-// transferOperands is the part of TRANSFER that is computed ahead of execution.
+// transferOperands is the part of TRANSFER, HOLD and CAPTURE that is computed ahead of execution.
 type transferOperands struct {
-	amount, minBalance int64
-	keyTime            writeset.KeyTime
-	hasKeyTime         bool
-	// terms is the encoding of the parameters in a paymentRecord.
-	terms, memo []byte
-	toSlot      int
+	// timeoutMs is that of HOLD.
+	amount, minBalance, timeoutMs int64
+	keyTime                       writeset.KeyTime
+	hasKeyTime, hasMinBalance     bool
+	// terms is the encoding of the parameters in a paymentRecord. findPayment sets it, and from, for CAPTURE.
+	terms, memo, from []byte
+	toSlot            int
 }
 
 func parseTransfer(call *Call) error {
-	operands := call.operands
-	amount, ok := resp.ParseInteger(operands[amountIndex])
-	if !ok || amount <= 0 {
-		return replyError("ERR amount must be an integer from 1 to 9223372036854775807")
-	}
-	if bytes.Equal(operands[fromKeyIndex], operands[toKeyIndex]) {
-		return replyError("ERR from_key and to_key must differ")
-	}
-	if err := checkKey(operands[toKeyIndex]); err != nil {
+	from, to := call.operands[fromKeyIndex], call.operands[toKeyIndex]
+	if err := call.parsePayee(); err != nil {
 		return err
 	}
-	call.keys = append(call.keys, operands[toKeyIndex])
-	call.transfer = transferOperands{amount: amount, terms: call.transfer.terms[:0], toSlot: hashslot.Compute(operands[toKeyIndex])}
-	if call.transfer.toSlot != call.slot && call.wrapper != nil {
-		return errCrossSlotPayment
+	if call.transfer.from = from; bytes.Equal(from, to) {
+		return replyError("ERR from_key and to_key must differ")
 	}
-	call.transfer.keyTime, call.transfer.hasKeyTime = writeset.ParseKeyTime(operands[paymentKeyIndex])
-	memo, err := call.transfer.parseOptions(operands[firstOptionIndex:])
+	return call.parseTerms(paymentTerms{to: to}, call.operands[firstOptionIndex:])
+}
+
+func parseAmount(text []byte) (int64, error) {
+	amount, ok := resp.ParseInteger(text)
+	if !ok || amount <= 0 {
+		return 0, replyError("ERR amount must be an integer from 1 to 9223372036854775807")
+	}
+	return amount, nil
+}
+
+// parsePayee starts c.transfer with to_key and amount.
+func (c *Call) parsePayee() error {
+	toKey := c.operands[toKeyIndex]
+	amount, err := parseAmount(c.operands[amountIndex])
 	if err != nil {
 		return err
 	}
-	if len(memo) > MaxMemoSize {
-		return newReplyError("ERR memo_size=%d exceeds the limit of %d bytes", len(memo), MaxMemoSize)
+	if err := checkKey(toKey); err != nil {
+		return err
 	}
-	terms := paymentTerms{amount: amount, from: operands[fromKeyIndex], to: operands[toKeyIndex], memo: memo}
-	call.transfer.terms, call.transfer.memo = terms.append(call.transfer.terms, operands[paymentKeyIndex]), memo
+	c.keys = append(c.keys, toKey)
+	c.transfer = transferOperands{amount: amount, terms: c.transfer.terms[:0], toSlot: hashslot.Compute(toKey)}
+	if c.transfer.toSlot != c.slot && c.wrapper != nil {
+		return errCrossSlotPayment
+	}
+	return nil
+}
+
+// parseTerms completes c.transfer with options, and with terms as far as only the command knows them.
+func (c *Call) parseTerms(terms paymentTerms, options [][]byte) (err error) {
+	operands, key := &c.transfer, c.operands[paymentKeyIndex]
+	operands.keyTime, operands.hasKeyTime = writeset.ParseKeyTime(key)
+	if operands.memo, err = operands.parseOptions(options); err != nil {
+		return err
+	}
+	if len(operands.memo) > MaxMemoSize {
+		return newReplyError("ERR memo_size=%d exceeds the limit of %d bytes", len(operands.memo), MaxMemoSize)
+	}
+	if operands.hasMinBalance && c.spec == captureSpec {
+		return replyError("ERR CAPTURE takes no MINBALANCE; give it to HOLD")
+	}
+	terms.amount, terms.from, terms.memo = operands.amount, operands.from, operands.memo
+	operands.terms = terms.append(operands.terms, key)
 	return nil
 }
 
 // parseOptions accepts MEMO and MINBALANCE, each at most once, in any order.
 func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err error) {
-	for hasMemo, hasMinBalance := false, false; len(options) > 0; options = options[2:] {
+	for hasMemo := false; len(options) > 0; options = options[2:] {
 		switch {
 		case len(options) < 2:
 			return nil, errSyntax
 		case commandspec.IsKeyword(options[0], "memo") && !hasMemo:
 			memo, hasMemo = options[1], true
-		case commandspec.IsKeyword(options[0], "minbalance") && !hasMinBalance:
-			if o.minBalance, hasMinBalance = resp.ParseInteger(options[1]); !hasMinBalance {
+		case commandspec.IsKeyword(options[0], "minbalance") && !o.hasMinBalance:
+			if o.minBalance, o.hasMinBalance = resp.ParseInteger(options[1]); !o.hasMinBalance {
 				return nil, newReplyError("ERR MINBALANCE '%s' is not a 64-bit integer", truncateForError(options[1]))
 			}
 		default:
@@ -86,7 +111,7 @@ func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err erro
 	return memo, nil
 }
 
-// runTransfer is the hot path of the executor goroutine. It does not allocate.
+// runTransfer runs CAPTURE too. It is the hot path of the executor goroutine, and does not allocate.
 func runTransfer(e *execution, call *Call) error {
 	key, err := e.findPayment(call)
 	if err != nil {
@@ -108,7 +133,10 @@ func runTransfer(e *execution, call *Call) error {
 	}
 	status := key.obstacle
 	if status == paymentOK {
-		if status, err = e.moveAmount(call); err != nil {
+		if status, err = e.moveAmount(call); err == nil && status.isPayeeRefusal() {
+			err = e.endRefusedCapture(call)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -125,40 +153,31 @@ func runTransfer(e *execution, call *Call) error {
 
 // moveAmount updates both balances, or returns the reason to decline the payment.
 func (e *execution) moveAmount(call *Call) (paymentStatus, error) {
-	fromKey, toKey, amount := call.operands[fromKeyIndex], call.operands[toKeyIndex], call.transfer.amount
-	fromBalance, debitStatus, err := e.checkDebit(call)
+	toKey, amount := call.operands[toKeyIndex], call.transfer.amount
+	payer, debitStatus, err := e.checkDebit(call)
 	// Within a slot, a missing payee precedes a low balance. Another shard's payee is never asked then.
 	if err != nil || debitStatus != paymentOK && (debitStatus != paymentInsufficient || call.isCrossSlot()) {
 		return debitStatus, err
 	}
-	toBalance, status, err := e.checkCredit(toKey, amount)
+	payee, status, err := e.checkCredit(toKey, payer.getCurrency(), amount)
 	switch {
 	case err != nil || status != paymentOK && status != paymentOverflow:
 		return status, err
 	case debitStatus != paymentOK || status != paymentOK:
 		return cmp.Or(debitStatus, status), nil
+	case payer.account == nil:
+		e.putInteger(call.transfer.from, payer.amount-amount)
+		e.putInteger(toKey, payee.amount+amount)
+		return paymentOK, nil
 	}
-	e.putInteger(fromKey, fromBalance-amount)
-	e.putInteger(toKey, toBalance+amount)
-	return paymentOK, nil
-}
-
-// checkDebit returns the balance of from_key, and the reason for which it cannot pay.
-func (e *execution) checkDebit(call *Call) (int64, paymentStatus, error) {
-	balance, status, err := e.getBalance(call.operands[fromKeyIndex], paymentUnknownFrom)
-	if amount := call.transfer.amount; status == paymentOK && (balance < math.MinInt64+amount || balance-amount < call.transfer.minBalance) {
-		status = paymentInsufficient
+	entry, side := call.newEntry(channel.KindCredit, payer), sideSlotCredit
+	if call.isCrossSlot() {
+		side = sideCredit
 	}
-	return balance, status, err
-}
-
-// checkCredit returns the balance of account, and the reason for which it cannot take amount.
-func (e *execution) checkCredit(account []byte, amount int64) (int64, paymentStatus, error) {
-	balance, status, err := e.getBalance(account, paymentUnknownTo)
-	if status == paymentOK && balance > math.MaxInt64-amount {
-		status = paymentOverflow
+	if err := e.postDebit(call, payer, &entry); err != nil {
+		return paymentOK, err
 	}
-	return balance, status, err
+	return paymentOK, e.postAmount(payee, &entry, side)
 }
 
 func (e *execution) writePaymentReply(status string, id gtid.GTID) {
@@ -178,10 +197,17 @@ type paymentKeyState struct {
 	route paymentRoute
 	// obstacle is paymentWrongType or paymentFutureID if the key itself causes a decline.
 	obstacle paymentStatus
+	// deadlineMs is that of a new hold.
+	deadlineMs int64
 }
 
 // findPayment returns a replyError if the payment_key of call fails every attempt, now and later.
 func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
+	if call.spec == captureSpec {
+		if err := e.resolveCapture(call); err != nil {
+			return state, err
+		}
+	}
 	existing, err := e.readValue(call.operands[paymentKeyIndex])
 	switch {
 	case existing.isDigest:
@@ -198,6 +224,8 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 		return state, err
 	case !bytes.Equal(record.terms, call.transfer.terms):
 		return state, errPaymentConflict
+	case record.status == paymentHeld:
+		return paymentKeyState{isPaid: true, paidAt: record.gtid}, nil
 	case record.status != paymentOK:
 		wasDeclined := record.status != paymentSent
 		if err := e.updateRecord(call.operands[paymentKeyIndex], &record); err != nil {
@@ -216,20 +244,6 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, isRestored: state.isRestored, paidAt: record.gtid, route: record.route}, nil
 }
 
-func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64, paymentStatus, error) {
-	value, err := e.readValue(key)
-	switch {
-	case err != nil || value.kind == kindAbsent:
-		return 0, statusIfAbsent, err
-	case value.kind != kindString:
-		return 0, paymentWrongType, nil
-	}
-	if balance, ok := resp.ParseInteger(value.payload); ok {
-		return balance, paymentOK, nil
-	}
-	return 0, paymentNotInteger, nil
-}
-
 func (e *execution) newPaymentRecord(terms []byte, status paymentStatus) paymentRecord {
 	return paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: terms}
 }
@@ -237,7 +251,7 @@ func (e *execution) newPaymentRecord(terms []byte, status paymentStatus) payment
 // putPayment takes the state that findPayment has returned. A timed record of the future would pin its file until then.
 func (e *execution) putPayment(call *Call, state paymentKeyState, status paymentStatus) {
 	record := e.newPaymentRecord(call.transfer.terms, status)
-	record.route = state.route
+	record.route, record.deadlineMs = state.route, state.deadlineMs
 	e.putRecord(call.operands[paymentKeyIndex], record, e.primary.RequiresTimedKeys && call.transfer.hasKeyTime && state.obstacle != paymentFutureID)
 }
 

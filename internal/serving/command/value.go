@@ -21,12 +21,14 @@ const (
 	kindPayment                          // See paymentRecord.
 	kindTimedPayment                     // A paymentRecord that expires by the time in its key.
 	kindJournal                          // A channel.Batch, under a reserved key.
+	kindAccount                          // See account.
+	kindStatement                        // A page or the details of a line, under a reserved key.
 )
 
 // String returns the reply of TYPE.
 func (k valueKind) String() string {
 	switch k {
-	case kindString:
+	case kindString, kindAccount:
 		return "string"
 	case kindPayment, kindHash:
 		return "hash"
@@ -49,7 +51,7 @@ type storedValue struct {
 }
 
 func decodeValue(encoded []byte) (storedValue, error) {
-	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindTimedPayment {
+	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindTimedPayment && valueKind(encoded[0]) != kindAccount {
 		return storedValue{}, fmt.Errorf("decode value: unknown kind=%x", encoded[:min(len(encoded), 1)])
 	}
 	value := storedValue{kind: valueKind(encoded[0]), encoding: valueKind(encoded[0]), payload: encoded[1:]}
@@ -96,13 +98,24 @@ func (e *execution) getValue(key []byte) (storedValue, error) {
 	return value, err
 }
 
-// getString returns errWrongType if key holds another type.
+// getString is for a command that changes the string at key. It returns errWrongType if key holds another type.
 func (e *execution) getString(key []byte) (text []byte, found bool, err error) {
 	value, err := e.getValue(key)
-	if err == nil && value.kind != kindString && value.kind != kindAbsent {
+	if value.kind == kindAccount {
+		err = errAccountImmutable
+	} else if err == nil && value.kind != kindString && value.kind != kindAbsent {
 		err = errWrongType
 	}
 	return value.payload, value.kind == kindString, err
+}
+
+// readText is getString for a read, which shows the balance of an account too.
+func (e *execution) readText(key []byte) (text []byte, found bool, err error) {
+	value, err := e.getValue(key)
+	if text, found = value.getText(); err == nil && !found && value.kind != kindAbsent {
+		err = errWrongType
+	}
+	return text, found, err
 }
 
 // startValue returns a scratch buffer that holds the start of a stored value.

@@ -81,8 +81,9 @@ type Options struct {
 	Shard      int
 	Engine     Engine
 	Replicator Replicator
-	// RequiresTimedKeys is that of command.Settings.
+	// RequiresTimedKeys and PaymentRetention are those of command.Settings.
 	RequiresTimedKeys bool
+	PaymentRetention  time.Duration
 	// ShardClock defaults to one that has heard no other voter, so that nothing expires.
 	ShardClock *shardclock.Clock
 	// BatchInterval is the least time between batches that are in flight together.
@@ -160,6 +161,7 @@ type Executor struct {
 	// primary may have acknowledged writes up to inheritedSequence.
 	servingEpoch, inheritedSequence atomic.Uint64
 	requestedHorizons               atomic.Pointer[horizonRequest]
+	isLedgerClockRequested          atomic.Bool
 	checksumRequests                chan chan<- checksumResult
 	diskReadLimit                   *semaphore.Weighted
 	// stepStartedAt is the time since createdAt at which the current step began, or 0 between steps.
@@ -191,7 +193,7 @@ func New(options Options) *Executor {
 	return &Executor{
 		settings: command.Settings{
 			Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace,
-			GetSlots: options.GetSlots, GetPublishedEpoch: options.GetPublishedEpoch, MaxBacklogSize: options.MaxBacklogSize,
+			GetSlots: options.GetSlots, GetPublishedEpoch: options.GetPublishedEpoch, MaxBacklogSize: options.MaxBacklogSize, PaymentRetention: options.PaymentRetention,
 			GetHistory: func() gtid.Set { return options.Engine.Applied().History },
 		},
 		engine:           options.Engine,

@@ -67,10 +67,11 @@ type Group struct {
 
 	// prefetched holds the engine's value of each key of each request, as of
 	// prefetchedAt or later. valueSize is their total size.
-	prefetched   []prefetchedValue
-	prefetchedAt gtid.Sequence
-	valueSize    int
-	valueChunk   []byte
+	prefetched     []prefetchedValue
+	prefetchedAt   gtid.Sequence
+	valueSize      int
+	residentValues []byte
+	valueChunk     []byte
 	// deferred lists the indexes in prefetched that TryPrefetch has to load,
 	// and batchKeys is its scratch memory.
 	deferred  []int

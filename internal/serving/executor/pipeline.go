@@ -47,6 +47,8 @@ type pipeline struct {
 	// last is the sequence of the newest transaction in the overlay.
 	last         gtid.Sequence
 	recentWrites recentWrites
+	// ledgerClockAt is when this overlay has last advanced the ledger's clock, or zero.
+	ledgerClockAt time.Time
 
 	queue      []*Group
 	deferred   deferredQueue
@@ -95,6 +97,7 @@ func (p *pipeline) step() (hasMore bool) {
 	p.resolveBatches()
 	p.expireSealed()
 	p.updateOverlay()
+	p.proposeLedgerClock()
 	p.refuseQueued()
 	hasMore = p.executeQueued()
 	hasMore = p.executeDeferred() || hasMore
@@ -211,7 +214,7 @@ func (p *pipeline) updateOverlay() {
 	}
 	settings := p.settings
 	settings.GetOwnership = func() *split.Ownership { return p.progress.Ownership }
-	p.interpreter = command.NewInterpreter(settings)
+	p.interpreter, p.ledgerClockAt = command.NewInterpreter(settings), time.Time{}
 	p.inheritedSequence.Store(uint64(p.controlFrames.trim(p.last)))
 	p.servingEpoch.Store(uint64(p.epoch))
 }
@@ -272,6 +275,8 @@ func (p *pipeline) getTimeout() time.Duration {
 		return max(p.getSealDelay(), 1)
 	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork:
 		return timeoutCheckInterval
+	case p.needsLedgerClock():
+		return max(p.ledgerClockAt.Add(ledgerClockInterval).Sub(p.now), 1)
 	default:
 		return 0
 	}

@@ -66,8 +66,10 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key), isPaymentKey: isTransfer && index == 0})
 		}
 	} else if err = e.prefetchValues(group, keys, false, requestSize); err == nil {
-		elementKeys := target.call.ListElementKeys(func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value })
-		err = e.prefetchValues(group, elementKeys, true, requestSize)
+		getValue := func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value }
+		if err = e.prefetchValues(group, target.call.ListDerivedKeys(getValue), false, requestSize); err == nil {
+			err = e.prefetchValues(group, target.call.ListElementKeys(getValue), true, requestSize)
+		}
 	}
 	if err != nil {
 		clear(group.prefetched[firstIndex:])
@@ -119,7 +121,7 @@ func (g *Group) clearPrefetched() {
 		clear(g.prefetched)
 	}
 	g.prefetched, g.valueChunk, g.valueSize, g.diskReads = g.prefetched[:0], g.valueChunk[:0], 0, nil
-	g.deferred = g.deferred[:0]
+	g.deferred, g.residentValues = g.deferred[:0], g.residentValues[:0]
 }
 
 func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byte, bool, error) {
@@ -157,8 +159,13 @@ func (e *Executor) WaitAndPrefetch(group *Group) {
 }
 
 func (g *Group) keepResident(position int, value []byte, exists bool) {
-	if target := &g.prefetched[g.deferred[position]]; len(value) <= maxDeferredValueSize {
+	switch target := &g.prefetched[g.deferred[position]]; {
+	case len(value) <= len(target.balance):
 		target.entry, target.isLoaded = entry{append(target.balance[:0], value...), exists}, true
+	case len(value) <= maxDeferredValueSize: // An account or a record. Growing residentValues leaves the earlier ones valid.
+		start := len(g.residentValues)
+		g.residentValues = append(g.residentValues, value...)
+		target.entry, target.isLoaded = entry{slices.Clip(g.residentValues[start:]), exists}, true
 	}
 }
 

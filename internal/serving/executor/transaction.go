@@ -95,6 +95,13 @@ func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, reques
 	}
 }
 
+// beginWithoutRequest starts a transaction that the executor makes itself.
+func (t *transaction) beginWithoutRequest(id gtid.GTID, overlay *overlay) {
+	t.id, t.overlay, t.group, t.horizons, t.isBudgeted, t.deadline = id, overlay, nil, overlay.active.horizons, false, time.Time{}
+	t.layers = append(t.layers[:0], t.ownWrites, overlay.active, overlay.retiring)
+	t.view.layers, t.base.values, t.base.missSize = t.layers[1:], nil, 0
+}
+
 // beginOnSnapshot starts a transaction that reads only snapshot, and is never committed.
 func (t *transaction) beginOnSnapshot(snapshot storage.Reader) {
 	t.base.Reader, t.layers = snapshot, []*layer{t.ownWrites}

@@ -85,6 +85,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	}
 	r.server.options.LoadMeter.RecordKeys(call.Keys()...)
 	r.waitForChannels(call)
+	r.waitForBalanceTime(call, receivedAt)
 	var err error
 	switch path := r.chooseExecutionPath(call); path {
 	case pathExecutor, pathSnapshotRead:

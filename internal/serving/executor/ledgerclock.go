@@ -1,0 +1,64 @@
+package executor
+
+import (
+	"context"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
+)
+
+const (
+	// ledgerClockInterval adds to the delay with which a hold times out. A shard with accounts commits a frame this often, even if it is idle.
+	ledgerClockInterval = 500 * time.Millisecond
+	// minLedgerClockInterval paces the frames that WaitUntilClosed asks for.
+	minLedgerClockInterval = 10 * time.Millisecond
+)
+
+func (p *pipeline) needsLedgerClock() bool {
+	return p.overlay != nil && p.interpreter.MayHaveAccounts()
+}
+
+// proposeLedgerClock precedes the requests of a step, so that none sees a hold horizon that is older than ledgerClockInterval.
+func (p *pipeline) proposeLedgerClock() {
+	if !p.needsLedgerClock() {
+		return
+	}
+	age := p.now.Sub(p.ledgerClockAt)
+	if age < minLedgerClockInterval || !p.isLedgerClockRequested.Swap(false) && age < ledgerClockInterval {
+		return
+	}
+	if p.sealOpenBatch(); p.overlay == nil {
+		return
+	}
+	p.ledgerClockAt = p.now
+	p.transaction.beginWithoutRequest(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay)
+	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
+	// After a failed read, the next interval tries again.
+	if err := p.interpreter.AdvanceLedgerClock(p.transaction); err == nil && p.transaction.Size() > 0 {
+		p.overlay.add(p.last+1, p.transaction.Pending())
+		p.transaction.clearOwnWrites()
+		p.sealSystemTransaction()
+	}
+}
+
+// MayCloseSoon reports whether the statements in storage are not complete up to the Unix time timeMs, but should be within timeout.
+func (e *Executor) MayCloseSoon(timeMs int64, timeout time.Duration) bool {
+	closedMs, err := command.ReadClosedTime(e.engine)
+	return err == nil && closedMs != 0 && closedMs < timeMs && timeMs < e.shardClock.Now().Latest.Add(timeout).UnixMilli()
+}
+
+// WaitUntilClosed returns once the statements in storage are complete up to the Unix time timeMs, or ctx has ended.
+func (e *Executor) WaitUntilClosed(ctx context.Context, timeMs int64) {
+	const pollInterval = 2 * time.Millisecond
+	for isWaiting := true; isWaiting; isWaiting = wakeup.Sleep(ctx, pollInterval) {
+		if closedMs, err := command.ReadClosedTime(e.engine); err != nil || closedMs >= timeMs {
+			return
+		}
+		if e.IsServing() && timeMs < e.shardClock.Now().Latest.UnixMilli() {
+			e.isLedgerClockRequested.Store(true)
+			e.monitor.wake.Notify()
+		}
+	}
+}
