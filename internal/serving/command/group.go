@@ -231,6 +231,11 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 		}
 	}
 	if progress.isReleased && len(progress.credits) == 0 {
+		for index, token := range progress.creditTokens { // A leg that was blocked has been credited after its token.
+			if progress.creditTokens[index], err = e.getCreditToken(token.Shard); err != nil {
+				return false, err
+			}
+		}
 		return false, e.finishGroup(group, progress, Outcome{CreditTokens: progress.creditTokens}, result)
 	}
 	e.putGroup(group, progress)
