@@ -43,10 +43,10 @@ var freezeNames = []string{"none", "debit", "credit", "both"}
 
 // decode copies payload.
 func (a *account) decode(payload []byte) error {
-	buffer := append(a.buffer[:0], payload...)
-	input := decoder{remaining: buffer}
+	a.buffer = append(a.buffer[:0], payload...)
+	input := decoder{remaining: a.buffer}
 	flags := accountFlags(input.readUvarint())
-	*a = account{flags: flags &^ (flagNewSettings | flagHasHolds | flagHasClockStep), balance: input.readVarint(), floor: input.readVarint(), currency: input.readBytes(), buffer: buffer}
+	*a = account{flags: flags &^ (flagNewSettings | flagHasHolds | flagHasClockStep), balance: input.readVarint(), floor: input.readVarint(), currency: input.readBytes(), buffer: a.buffer}
 	if flags&flagHasHolds != 0 {
 		a.holds = holdSummary{input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint()}
 	}

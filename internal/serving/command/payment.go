@@ -93,7 +93,8 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 	}
 	if record.status == paymentSent {
 		record.route = input.readRoute()
-	} else if record.status == paymentHeld {
+	}
+	if record.status == paymentHeld {
 		record.deadlineMs = int64(input.readUvarint())
 	}
 	record.terms = input.remaining

@@ -82,8 +82,7 @@ func (e *execution) addLineAt(key []byte, target *account, kind lineKind, amount
 	if kind == lineReference && packUUID(&uuid, paymentKey) {
 		kind, paymentKey = linePackedReference, paymentKey[:len(paymentKey)-uuidTextSize]
 	}
-	tail := append(e.tailBuffer[:0], head.tail...)
-	tail = binary.AppendVarint(binary.AppendUvarint(tail, uint64(elapsedMs)<<lineKindBits|uint64(kind)), amount)
+	tail := binary.AppendVarint(binary.AppendUvarint(append(e.tailBuffer[:0], head.tail...), uint64(elapsedMs)<<lineKindBits|uint64(kind)), amount)
 	if kind == lineReference || kind == linePackedReference {
 		tail = appendAccount(tail, paymentKey, key)
 	}
