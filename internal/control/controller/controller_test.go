@@ -26,7 +26,7 @@ func (s *simulation) setSwitchoverHook(hook func(context.Context) error) {
 }
 
 func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
-	const shardCount = 3 * (maxConcurrentSteps + 2) // Zone a has ten primaries.
+	const shardCount = 3 * (maxConcurrentSteps + 2) // Zone a has twelve primaries.
 	s := startSimulation(t, newSmallCluster(t, shardCount), nil)
 	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards
 	started := make(chan struct{}, 10*shardCount)
@@ -54,7 +54,8 @@ func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
 	}
 	for _, shard := range s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Converged }).Shards {
 		primary, _ := shard.FindNode(shard.Primary)
-		if wasInZone := shard.ID%3 == 0; primary.Zone == "a" || len(shard.AckSet) != 3 || (shard.Epoch == before[shard.ID].Epoch+1) != wasInZone {
+		previous, _ := shard.FindNode(before[shard.ID].Primary)
+		if wasInZone := previous.Zone == "a"; primary.Zone == "a" || len(shard.AckSet) != 3 || (shard.Epoch == before[shard.ID].Epoch+1) != wasInZone {
 			t.Errorf("shard=%d has primary=%s, epoch=%d and ack_set=%v; expected one switchover if its primary was in zone a, else none",
 				shard.ID, shard.Primary, shard.Epoch, shard.AckSet)
 		}

@@ -121,7 +121,7 @@ func newMetrics(c *controller) *metrics {
 			Name: "tree_repairs_total", Help: "Automatic changes of a shard's tree.",
 		}),
 		primaryMoves: factory.NewCounter(prometheus.CounterOpts{
-			Name: "primary_rebalances_total", Help: "Automatic switchovers that evened out the primaries.",
+			Name: "primary_rebalances_total", Help: "Automatic switchovers that evened out the primaries, or ended a canceled replacement.",
 		}),
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "operations_total", Help: "Operations that this controller finished or refused.",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -44,6 +45,10 @@ func (c *controller) placePrimaries(ctx context.Context, shards []planner.Shard,
 	if move, found := memory.rebalancer.ChooseMove(shards, c.findReservedShards(now), now); found {
 		return c.movePrimary(ctx, move)
 	}
+	if moves := c.buildSpareView(shards).PlanWithdrawalMoves(); len(moves) > 0 {
+		// A primary that refuses must not keep the others waiting.
+		return c.movePrimary(ctx, moves[rand.IntN(len(moves))])
+	}
 	if !maps.Equal(previous, memory.primaries) {
 		return nil
 	}
@@ -79,11 +84,10 @@ func (c *controller) movePrimary(ctx context.Context, move planner.PrimaryMove) 
 	primary := move.Shard.Layout.Nodes[move.Shard.Record.Primary]
 	request := nodeapi.SwitchoverRequest{Target: move.Successor.ID, Epoch: move.Shard.Record.PrimaryEpoch}
 	if _, err := c.nodes.Switchover(ctx, primary.AdminAddress, request); err != nil {
-		return fmt.Errorf("rebalance shard=%d from primary=%s to successor=%s: %w", move.Shard.ID, primary.ID, move.Successor.ID, err)
+		return fmt.Errorf("move shard=%d from primary=%s to successor=%s: %w", move.Shard.ID, primary.ID, move.Successor.ID, err)
 	}
 	c.metrics.primaryMoves.Inc()
-	c.report(move.Shard, adminapi.EventPrimaryMoved, fmt.Sprintf("switch over from %s to %s", primary.ID, move.Successor.ID),
-		fmt.Sprintf("host=%s or its zone had fewer primaries than host=%s or its zone", move.Successor.Host, primary.Host))
+	c.report(move.Shard, adminapi.EventPrimaryMoved, fmt.Sprintf("switch over from %s to %s", primary.ID, move.Successor.ID), move.Reason)
 	return nil
 }
 

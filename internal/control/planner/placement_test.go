@@ -226,3 +226,15 @@ func TestRebalancerBacksOffFromHostThatKeepsNoPrimary(t *testing.T) {
 		t.Errorf("primary_counts=%v after the host has recovered, expected 2 on each", countShardPrimaries(fleet.shards).byHost)
 	}
 }
+
+func TestWithdrawnSpareThatIsPrimaryHandsOver(t *testing.T) {
+	for phase, isExpected := range map[topology.ReplacementPhase]bool{topology.ReplacementWithdrawing: true, topology.ReplacementCopying: false} {
+		s := newShard(0)
+		primary := s.getPrimary()
+		primary.Drained = true
+		s.Layout.Nodes[primary.ID], s.Layout.Replacements[primary.ID] = primary, topology.Replacement{OldID: "v2", Phase: phase}
+		if moves := newSpareView([]Shard{s}, 0).PlanWithdrawalMoves(); (len(moves) == 1 && moves[0].Successor.ID != primary.ID) != isExpected {
+			t.Errorf("phase=%s: move_count=%d, expected a move to another voter: %t", phase, len(moves), isExpected)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/cascade/internal/model/topology"
@@ -33,6 +34,7 @@ type hostHistory struct {
 type PrimaryMove struct {
 	Shard     Shard
 	Successor topology.NodeSpec
+	Reason    string
 }
 
 // NewRebalancer returns a Rebalancer that moves nothing within delay of its first round.
@@ -58,7 +60,8 @@ func (r *Rebalancer) ChooseMove(shards []Shard, isReserved func(Shard) bool, now
 			return now.Sub(r.unusableAt[voter.ID]) >= r.delay && s.isInAckSet(voter.ID) && now.Sub(host.faultAt) >= r.delay<<host.doublings
 		})
 		if cost := load.getCost(primary); best != primary && cost > highestCost {
-			move, found, highestCost = PrimaryMove{s, best}, true, cost
+			reason := fmt.Sprintf("host=%s or its zone had fewer primaries than host=%s or its zone", best.Host, primary.Host)
+			move, found, highestCost = PrimaryMove{s, best, reason}, true, cost
 		}
 	}
 	if r.lastMove = move; found {

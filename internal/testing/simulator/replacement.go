@@ -165,6 +165,10 @@ func (r *replacer) runRound() {
 			r.statistics[change.Event]++
 		}
 	}
+	for _, move := range view.PlanWithdrawalMoves() {
+		r.tracef("replacer", "switchover to %s: %s", move.Successor.ID, move.Reason)
+		r.requestSwitchover(move.Successor.ID)
+	}
 	for _, request := range view.PlanSpareRequests() {
 		n := r.findNode(request.Node.ID)
 		r.schedule(r.drawSkewedDuration(time.Second), func() { r.handleSpareRequest(n, request) })
