@@ -41,12 +41,16 @@ type PaymentChange struct {
 	Memo   string `json:"memo"`
 	// Status is "ok", or the reason why no money moved, such as "insufficient". A payment between
 	// shards is "sent" on the payer's, and then "credited" on the payee's or "refunded" on the payer's.
+	// A hold is "held", and then "captured" or "released" unless it times out. It has no To.
 	Status string `json:"status"`
+	// HoldKey is set for a capture, and TimeoutMs for a hold.
+	HoldKey   string `json:"hold"`
+	TimeoutMs int64  `json:"timeout_ms"`
 }
 
 // WriteChange is one effect of a transaction, such as a payment's new balance.
 type WriteChange struct {
-	// Operation is "set", "del", "hset", "hdel", "zadd", "zrem", or another one
+	// Operation is "set", "del", "hset", "hdel", "zadd", "zrem", "account", or another one
 	// of docs/change-feed.md.
 	Operation string `json:"op"`
 	Key       string `json:"key"`
@@ -87,6 +91,7 @@ type encodedChange struct {
 		FromBytes []byte `json:"from_base64"`
 		ToBytes   []byte `json:"to_base64"`
 		MemoBytes []byte `json:"memo_base64"`
+		HoldBytes []byte `json:"hold_base64"`
 	} `json:"payments"`
 	Writes []struct {
 		WriteChange
@@ -105,6 +110,7 @@ func parseChange(line string) (change Change, err error) {
 	for index, p := range encoded.Payments {
 		change.Payments[index] = PaymentChange{
 			p.Key + string(p.KeyBytes), p.From + string(p.FromBytes), p.To + string(p.ToBytes), p.Amount, p.Memo + string(p.MemoBytes), p.Status,
+			p.HoldKey + string(p.HoldBytes), p.TimeoutMs,
 		}
 	}
 	for index, w := range encoded.Writes {

@@ -18,6 +18,13 @@ var (
 	ErrDeclined = errors.New("payment declined")
 	// ErrInsufficientFunds is the ErrDeclined of a balance that is too low.
 	ErrInsufficientFunds = fmt.Errorf("%w for lack of funds", ErrDeclined)
+	// These name a cause. The error of a payment, hold or capture is also ErrDeclined.
+	ErrNoAccount   = errors.New("account does not exist")
+	ErrCurrency    = errors.New("currencies differ")
+	ErrFrozen      = errors.New("account is frozen")
+	ErrNoHold      = errors.New("hold does not exist")
+	ErrHoldEnded   = errors.New("hold has ended")
+	ErrExceedsHold = errors.New("amount exceeds the hold")
 	// ErrConflict means that a payment key or request id was already used
 	// with other parameters.
 	ErrConflict = errors.New("key reused with other parameters")
@@ -69,6 +76,12 @@ func (e *ConditionError) Unwrap() error { return e.Err }
 
 var errorsByCode = map[errorcode.Code]error{
 	errorcode.Insufficient: ErrInsufficientFunds,
+	errorcode.NoAccount:    ErrNoAccount,
+	errorcode.Currency:     ErrCurrency,
+	errorcode.Frozen:       ErrFrozen,
+	errorcode.NoHold:       ErrNoHold,
+	errorcode.HoldEnded:    ErrHoldEnded,
+	errorcode.ExceedsHold:  ErrExceedsHold,
 	errorcode.Condition:    ErrConditionFailed,
 	errorcode.Conflict:     ErrConflict,
 	errorcode.Executed:     ErrReplyNotKept,
@@ -104,7 +117,8 @@ func wrapError(reply Reply) Reply {
 	}
 	if exported := errorsByCode[code]; exported != nil {
 		err = fmt.Errorf("%w: %w", exported, err)
-	} else if errorcode.IsDecline(message) {
+	}
+	if errorcode.IsDecline(message) && code != errorcode.Condition && !errors.Is(err, ErrDeclined) {
 		err = fmt.Errorf("%w: %w", ErrDeclined, err)
 	} else if errorcode.IsAtomicUnsupported(message) {
 		err = fmt.Errorf("%w: %w", ErrAtomicUnsupported, err)

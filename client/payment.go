@@ -22,18 +22,23 @@ type Payment struct {
 	From, To string
 	Amount   int64
 	Memo     string
-	// MinBalance is the lowest balance that From may reach. A negative one allows an overdraft.
+	// MinBalance is the lowest balance that From may reach. A negative one allows an overdraft. For an
+	// Account, 0 stands for its floor, and no value goes below that.
 	MinBalance int64
 }
 
 // Command returns the payment as one of the Commands of an Atomic.
 func (p Payment) Command() []string {
-	command := append(make([]string, 0, 9), "TRANSFER", p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10))
-	if p.Memo != "" {
-		command = append(command, "MEMO", p.Memo)
-	}
+	command := appendMemo(append(make([]string, 0, 9), "TRANSFER", p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10)), p.Memo)
 	if p.MinBalance != 0 {
 		command = append(command, "MINBALANCE", strconv.FormatInt(p.MinBalance, 10))
+	}
+	return command
+}
+
+func appendMemo(command []string, memo string) []string {
+	if memo != "" {
+		return append(command, "MEMO", memo)
 	}
 	return command
 }
@@ -60,16 +65,24 @@ type TransferResult struct {
 // Transfer executes payment exactly once, retrying through failovers, and returns once the payee is credited. After
 // an error other than ErrUncertain, this call has moved no money. After ErrPending, the Receipt has only its Token.
 func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error) {
-	result := c.TransferBatch(ctx, []Payment{payment})[0]
-	return result.Receipt, result.Err
+	return c.executeForReceipt(ctx, payment.Command())
 }
 
 // TransferBatch pipelines payments, which may belong to different shards, and
 // returns their results in the same order. Each payment is a transaction of
 // its own, and those of one shard execute in order.
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
-	requests := c.executePayments(ctx, len(payments), func(index int) []string { return payments[index].Command() })
-	results := make([]TransferResult, len(payments))
+	return c.executeForReceipts(ctx, len(payments), func(index int) []string { return payments[index].Command() })
+}
+
+func (c *Client) executeForReceipt(ctx context.Context, command []string) (Receipt, error) {
+	result := c.executeForReceipts(ctx, 1, func(int) []string { return command })[0]
+	return result.Receipt, result.Err
+}
+
+// executeForReceipts pipelines count commands that are safe to repeat, and have the replies of TRANSFER.
+func (c *Client) executeForReceipts(ctx context.Context, count int, buildCommand func(index int) []string) []TransferResult {
+	requests, results := c.executePayments(ctx, count, buildCommand), make([]TransferResult, count)
 	for index := range requests {
 		if request := &requests[index]; request.pendingErr != nil {
 			results[index] = TransferResult{request.parsePendingReceipt(), request.pendingErr}

@@ -2,42 +2,53 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
-	"strconv"
-	"strings"
+	"time"
 
 	"github.com/google/uuid"
 
 	"example.com/cascade/client"
 )
 
-// pageSize bounds a statement.
-const pageSize = 100
+const (
+	// bank pays the deposits, so all balances add up to 0.
+	bank        account = "bank"
+	currency            = "EUR"
+	holdTimeout         = 7 * 24 * time.Hour
+)
 
 var (
-	errInvalid        = errors.New("invalid request")
-	errUnknownAccount = errors.New("unknown account")
-
+	errInvalid     = errors.New("invalid request")
 	accountPattern = regexp.MustCompile(`^[a-z0-9_-]{1,64}$`)
 )
 
 // account is a customer's name. It is also the hash tag of the customer's keys, so customers spread over all shards.
 type account string
 
-func (a account) formatKey(parts ...string) string {
-	return "{" + string(a) + "}:" + strings.Join(parts, ":")
+func (a account) formatKey() string { return "{" + string(a) + "}" }
+
+// payment is identified by its payer and its ID, a UUIDv7. With IsCapture, it ends the hold that has the same payer and ID.
+type payment struct {
+	ID        string  `json:"id"`
+	From      account `json:"from"`
+	To        account `json:"to"`
+	Amount    int64   `json:"amount"`
+	IsCapture bool    `json:"capture,omitempty"`
 }
 
-func (a account) formatBalanceKey() string   { return a.formatKey("balance") }
-func (a account) formatStatementKey() string { return a.formatKey("statement") }
+func (p payment) formatKey(kind string) string { return p.From.formatKey() + ":" + kind + ":" + p.ID }
 
-// parseBalanceKey reports false for a key of another program.
-func parseBalanceKey(key string) (owner account, isBalance bool) {
-	name, _, _ := strings.Cut(strings.TrimPrefix(key, "{"), "}")
-	return account(name), account(name).formatBalanceKey() == key
+func (p payment) check() error {
+	if id, err := uuid.Parse(p.ID); err != nil || id.Version() != 7 || id.String() != p.ID {
+		return fmt.Errorf("%w: id=%q is not a UUIDv7 in lower case; POST /payment-ids returns one", errInvalid, p.ID)
+	}
+	if p.Amount <= 0 || p.From == p.To {
+		return fmt.Errorf("%w: amount=%d must be positive and the accounts must differ", errInvalid, p.Amount)
+	}
+	return p.From.checkName()
 }
 
 func (a account) checkName() error {
@@ -47,68 +58,35 @@ func (a account) checkName() error {
 	return nil
 }
 
-// payment is identified by its payer and its ID, a UUIDv7.
-type payment struct {
-	ID     string  `json:"id"`
-	From   account `json:"from"`
-	To     account `json:"to"`
-	Amount int64   `json:"amount"`
-}
-
 // receipt has a token for each side, since a token belongs to one shard.
 type receipt struct {
 	FromToken string `json:"from_token"`
 	ToToken   string `json:"to_token"`
 }
 
-// ledger keeps no state of its own, so any number of instances can run.
-type ledger struct {
-	cascade *client.Client
-}
-
-// openAccount does nothing if the account exists.
-func (l *ledger) openAccount(ctx context.Context, target account, balance int64) error {
-	if err := target.checkName(); err != nil {
-		return err
-	}
-	reply, _ := l.cascade.Write(ctx, "SETNX", target.formatBalanceKey(), strconv.FormatInt(balance, 10))
-	return reply.Error()
-}
-
-// submitPayment is safe to repeat. Once the payer is debited, the cluster credits or refunds the payment even if this process crashes.
-func (l *ledger) submitPayment(ctx context.Context, p payment) (receipt, error) {
-	if id, err := uuid.Parse(p.ID); err != nil || id.Version() != 7 || id.String() != p.ID {
-		return receipt{}, fmt.Errorf("%w: id=%q is not a UUIDv7 in lower case; POST /payment-ids returns one", errInvalid, p.ID)
-	}
-	if p.Amount <= 0 || p.From == p.To {
-		return receipt{}, fmt.Errorf("%w: amount=%d must be positive and the accounts must differ", errInvalid, p.Amount)
-	}
-	if err := errors.Join(p.From.checkName(), p.To.checkName()); err != nil {
-		return receipt{}, err
-	}
-	paid, err := l.cascade.Transfer(ctx, client.Payment{
-		Key: p.From.formatKey("payment", p.ID), From: p.From.formatBalanceKey(), To: p.To.formatBalanceKey(), Amount: p.Amount,
-	})
+func newReceipt(paid client.Receipt, err error) (receipt, error) {
 	return receipt{paid.Token.String(), paid.CreditToken.String()}, err
 }
 
-// getBalance reads from a nearby replica that has applied token.
-func (l *ledger) getBalance(ctx context.Context, target account, token client.Token) (int64, error) {
-	balance, err := l.cascade.ReadAfter(ctx, token, "GET", target.formatBalanceKey()).AsInt64()
-	if errors.Is(err, client.ErrNotFound) {
-		err = fmt.Errorf("%w: %q", errUnknownAccount, target)
+// ledger keeps no state of its own, so any number of instances can run. Each of its methods is safe to repeat.
+type ledger struct{ cascade *client.Client }
+
+func (l ledger) openAccount(ctx context.Context, name account) (receipt, error) {
+	opened := client.Account{Key: name.formatKey(), Currency: currency}
+	if name == bank {
+		opened.Floor = math.MinInt64
 	}
-	return balance, err
+	return newReceipt(l.cascade.OpenAccount(ctx, opened))
 }
 
-// getStatement returns the latest entries, newest first, from a nearby replica.
-func (l *ledger) getStatement(ctx context.Context, target account) ([]entry, error) {
-	members, err := l.cascade.ReadAfter(ctx, client.Token{}, "ZRANGE", target.formatStatementKey(), "0", strconv.Itoa(pageSize-1), "REV").AsStrSlice()
-	entries := make([]entry, len(members))
-	for index, member := range members {
-		if err := json.Unmarshal([]byte(member), &entries[index]); err != nil {
-			return nil, fmt.Errorf("decode statement entry at index=%d: %w", index, err)
-		}
+// submitPayment needs no recovery: once the payer is debited, the cluster credits or refunds the payment even if this process crashes.
+func (l ledger) submitPayment(ctx context.Context, p payment) (receipt, error) {
+	if p.IsCapture {
+		return newReceipt(l.cascade.CaptureHold(ctx, client.Capture{Key: p.formatKey("payment"), HoldKey: p.formatKey("hold"), To: p.To.formatKey(), Amount: p.Amount}))
 	}
-	return entries, err
+	return newReceipt(l.cascade.Transfer(ctx, client.Payment{Key: p.formatKey("payment"), From: p.From.formatKey(), To: p.To.formatKey(), Amount: p.Amount}))
+}
+
+func (l ledger) placeHold(ctx context.Context, p payment) (receipt, error) {
+	return newReceipt(l.cascade.PlaceHold(ctx, client.Hold{Key: p.formatKey("hold"), From: p.From.formatKey(), Amount: p.Amount, Timeout: holdTimeout}))
 }

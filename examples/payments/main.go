@@ -1,5 +1,5 @@
 // Command payments is an example HTTP service on Cascade: idempotent payments
-// within and between shards, statements, and reads of one's own writes from
+// within and between shards, holds, statements, and reads of one's own writes from
 // nearby replicas. It has no authentication. See README.md.
 package main
 
@@ -37,11 +37,8 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	for shard := range cascade.ShardCount() {
-		go writeStatements(ctx, cascade, shard)
-	}
 	log.Printf("serving address=%s", *listenAddress)
-	server := &http.Server{Addr: *listenAddress, Handler: newHandler(&ledger{cascade}), ReadTimeout: 10 * time.Second}
+	server := &http.Server{Addr: *listenAddress, Handler: newHandler(ledger{cascade}), ReadTimeout: 10 * time.Second}
 	log.Fatal(server.ListenAndServe())
 }
 

@@ -1,17 +1,14 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/cascade/client"
@@ -49,24 +46,28 @@ func (s service) sendPayment(t *testing.T, p payment, expectedStatus int) (resul
 
 func (s service) expectBalance(t *testing.T, target account, token string, expected int) {
 	t.Helper()
-	if actual := s.send(t, http.MethodGet, fmt.Sprintf("/accounts/%s/balance?token=%s", target, token), "", http.StatusOK); actual != fmt.Sprint(expected) {
-		t.Errorf("account=%s has balance=%s, expected %d", target, actual, expected)
+	if actual := s.send(t, http.MethodGet, fmt.Sprintf("/accounts/%s?token=%s", target, token), "", http.StatusOK); !strings.Contains(actual, fmt.Sprintf(`"Available":%d,`, expected)) {
+		t.Errorf("account=%s has state=%s, expected available=%d", target, actual, expected)
 	}
 }
 
-// waitForStatement ignores the order of entries, whose times may be equal.
-func (s service) waitForStatement(t *testing.T, target account, expected ...entry) {
+// waitForStatement takes the amounts of the lines, newest first.
+func (s service) waitForStatement(t *testing.T, target account, expected ...int64) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		var actual []entry
+		var actual client.StatementPage
 		err := json.Unmarshal([]byte(s.send(t, http.MethodGet, fmt.Sprintf("/accounts/%s/statement", target), "", http.StatusOK)), &actual)
-		if len(actual) == len(expected) && !slices.ContainsFunc(expected, func(e entry) bool { return !slices.Contains(actual, e) }) {
+		if slices.EqualFunc(actual.Lines, expected, func(line client.StatementLine, amount int64) bool { return line.Amount == amount }) {
 			return
 		}
 		if err != nil || time.Now().After(deadline) {
-			t.Fatalf("account=%s has statement=%+v error=%v, expected %+v", target, actual, err, expected)
+			t.Fatalf("account=%s has statement=%+v error=%v, expected amounts=%v", target, actual, err, expected)
 		}
 	}
+}
+
+func newPayment(from, to account, amount int64) payment {
+	return payment{ID: client.NewPaymentID(), From: from, To: to, Amount: amount}
 }
 
 func TestPaymentsService(t *testing.T) {
@@ -82,37 +83,38 @@ func TestPaymentsService(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cascade.Close()
-	for shard := range cascade.ShardCount() {
-		go writeStatements(t.Context(), cascade, shard)
-	}
-	api := service{newHandler(&ledger{cascade})}
+	api := service{newHandler(ledger{cascade})}
+	api.send(t, http.MethodPut, "/accounts/bank", "", http.StatusOK)
 	const ann, shop, carol, bob, eve, absent account = "ann", "shop", "carol", "bob", "eve", "dan"
 	for name, shard := range map[account]int{ann: 0, shop: 0, carol: 0, bob: 1, eve: 1, absent: 1} {
-		if cascade.ShardIndex(name.formatBalanceKey()) != shard {
+		if cascade.ShardIndex(name.formatKey()) != shard {
 			t.Fatalf("account=%s is not on shard=%d", name, shard)
 		}
 		if name != absent {
-			api.send(t, http.MethodPut, fmt.Sprint("/accounts/", name), `{"balance": 100}`, http.StatusOK)
+			api.send(t, http.MethodPut, fmt.Sprint("/accounts/", name), "", http.StatusOK)
+			api.expectBalance(t, name, api.sendPayment(t, newPayment(bank, name, 100), http.StatusOK).ToToken, 100)
 		}
 	}
 
 	t.Run("each payment applies once, and appears in the statements", func(t *testing.T) {
-		local, remote, refunded := payment{client.NewPaymentID(), ann, shop, 30}, payment{client.NewPaymentID(), ann, bob, 20}, payment{client.NewPaymentID(), ann, absent, 1}
+		local, remote, refunded := newPayment(ann, shop, 30), newPayment(ann, bob, 20), newPayment(ann, absent, 1)
 		for range 2 {
 			api.expectBalance(t, shop, api.sendPayment(t, local, http.StatusOK).ToToken, 130)
 			api.expectBalance(t, bob, api.sendPayment(t, remote, http.StatusOK).ToToken, 120)
 			api.sendPayment(t, refunded, http.StatusPaymentRequired)
 		}
-		api.sendPayment(t, payment{remote.ID, ann, shop, 20}, http.StatusConflict)
-		api.sendPayment(t, payment{client.NewPaymentID(), ann, bob, 51}, http.StatusPaymentRequired)
-		api.sendPayment(t, payment{client.NewPaymentID(), ann, bob, -1}, http.StatusBadRequest)
-		api.sendPayment(t, payment{client.NewPaymentID(), "a}b", bob, 1}, http.StatusBadRequest)
-		api.sendPayment(t, payment{"p1", ann, bob, 1}, http.StatusBadRequest)
-		last := payment{client.NewPaymentID(), ann, bob, 50}
+		api.sendPayment(t, payment{remote.ID, ann, shop, 20, false}, http.StatusConflict)
+		api.sendPayment(t, newPayment(ann, bob, 51), http.StatusPaymentRequired)
+		api.sendPayment(t, newPayment(ann, bob, -1), http.StatusBadRequest)
+		api.sendPayment(t, newPayment("a}b", bob, 1), http.StatusBadRequest)
+		api.sendPayment(t, payment{"p1", ann, bob, 1, false}, http.StatusBadRequest)
+		last := newPayment(ann, bob, 50)
+		api.send(t, http.MethodPut, "/holds/"+last.ID, `{"from": "ann", "amount": 50}`, http.StatusOK)
+		api.sendPayment(t, newPayment(ann, bob, 1), http.StatusPaymentRequired)
+		last.IsCapture = true
 		api.expectBalance(t, ann, api.sendPayment(t, last, http.StatusOK).FromToken, 0)
-		api.waitForStatement(t, ann, entry{local.ID, shop, -30, false}, entry{remote.ID, bob, -20, false},
-			entry{refunded.ID, absent, -1, false}, entry{refunded.ID, absent, 1, true}, entry{last.ID, bob, -50, false})
-		api.waitForStatement(t, bob, entry{remote.ID, ann, 20, false}, entry{last.ID, ann, 50, false})
+		api.waitForStatement(t, ann, -50, 1, -1, -20, -30, 100)
+		api.waitForStatement(t, bob, 50, 20, 100)
 	})
 
 	t.Run("a pending payment completes without the service", func(t *testing.T) {
@@ -125,46 +127,15 @@ func TestPaymentsService(t *testing.T) {
 		if err := cluster.Kill(voters...); err != nil {
 			t.Fatal(err)
 		}
-		pending := payment{client.NewPaymentID(), carol, eve, 10}
+		pending := newPayment(carol, eve, 10)
 		api.sendPayment(t, pending, http.StatusAccepted)
 		primary, err := cluster.WaitForPrimary(t.Context(), 0)
 		if err := errors.Join(err, cluster.Kill(primary.ID), cluster.StartProcesses(voters...)); err != nil {
 			t.Fatal(err)
 		}
-		api.waitForStatement(t, eve, entry{pending.ID, carol, 10, false})
+		api.waitForStatement(t, eve, 10, 100)
 		result := api.sendPayment(t, pending, http.StatusOK)
 		api.expectBalance(t, carol, result.FromToken, 90)
 		api.expectBalance(t, eve, result.ToToken, 110)
-	})
-}
-
-// failingStore yields the debit after ChangeOptions.After, up to the third, and then an error.
-type failingStore struct{ members []string }
-
-func (*failingStore) Changes(_ context.Context, _ int, options client.ChangeOptions) iter.Seq2[client.Change, error] {
-	return func(yield func(client.Change, error) bool) {
-		change := client.Change{Payments: []client.PaymentChange{{From: account("ann").formatBalanceKey(), To: account("bob").formatBalanceKey(), Status: "sent"}}}
-		if options.After != nil {
-			change.Token = *options.After
-		}
-		if change.Token.Sequence++; change.Token.Sequence > 3 || yield(change, nil) {
-			yield(client.Change{}, errors.New("no replica answered"))
-		}
-	}
-}
-
-func (s *failingStore) Write(_ context.Context, command ...string) (client.Reply, client.Token) {
-	s.members = append(s.members, command[len(command)-1])
-	return client.Reply{}, client.Token{}
-}
-
-func TestStatementsResumeAfterErrors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*feedRetryDelay)
-		defer cancel()
-		var store failingStore
-		if writeStatements(ctx, &store, 0); len(store.members) != 3 {
-			t.Errorf("members=%q, expected 3", store.members)
-		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 )
@@ -113,7 +114,8 @@ func (c *writeCommand) run(command *cobra.Command, arguments []string) error {
 // executeCommand uses IDEMPOTENT, which a shard has at every format version.
 func executeCommand(ctx context.Context, cluster *client.Client, id client.RequestID, words []string) (client.AtomicResult, error) {
 	// IDEMPOTENT cannot wrap a payment between slots.
-	if strings.EqualFold(words[0], "transfer") && len(words) > 3 && hashslot.Compute([]byte(words[1])) != hashslot.Compute([]byte(words[3])) {
+	isPayment := commandspec.GetFlags(words[0])&commandspec.FlagPayment != 0
+	if isPayment && !strings.EqualFold(words[0], "hold") && len(words) > 3 && hashslot.Compute([]byte(words[1])) != hashslot.Compute([]byte(words[3])) {
 		return cluster.ExecuteAtomic(ctx, client.Atomic{ID: id, Commands: [][]string{words}})
 	}
 	reply, token := cluster.WriteWithID(ctx, id, words...)
@@ -121,7 +123,7 @@ func executeCommand(ctx context.Context, cluster *client.Client, id client.Reque
 	if errors.Is(err, client.ErrNotFound) {
 		err = nil
 	}
-	if err != nil || !strings.EqualFold(words[0], "transfer") {
+	if err != nil || !isPayment {
 		return result, err
 	}
 	if fields, _ := reply.AsStrSlice(); len(fields) == 2 && fields[0] == "duplicate" {

@@ -82,6 +82,9 @@ func findDamagedCollections(ctx context.Context, state *storage.Snapshot, result
 	return state.VisitValues(ctx, func(key, value []byte) error {
 		yielder.YieldIfDue()
 		damage, err := command.CheckCollection(value, state.IterateElements)
+		if err == nil && damage == "" {
+			damage, err = command.CheckAccount(key, value, state.IterateElements)
+		}
 		if err != nil {
 			return fmt.Errorf("check key=%q: %w", key, err)
 		}

@@ -92,7 +92,7 @@ func runScriptOn(t *testing.T, dial func() redis.Conn, script string) {
 	}
 }
 
-// formatReply returns reply on one line, with TOKEN in place of each token.
+// formatReply returns reply on one line, with TOKEN in place of each token, and TIME in place of each recent Unix time in milliseconds.
 func formatReply(reply any) string {
 	switch reply := reply.(type) {
 	case []any:
@@ -106,6 +106,11 @@ func formatReply(reply any) string {
 			return "TOKEN"
 		}
 		return string(reply)
+	case int64:
+		if time.Since(time.UnixMilli(reply)).Abs() < time.Hour {
+			return "TIME"
+		}
+		return fmt.Sprint(reply)
 	default:
 		return fmt.Sprint(reply)
 	}

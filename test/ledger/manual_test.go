@@ -23,7 +23,7 @@ func TestExamplesOfLedgerDesign(t *testing.T) {
 		lines = append(lines, example[1]+" -> "+example[2])
 	}
 	script := strings.ReplaceAll(strings.Join(lines, "\n"), "NOW", fmt.Sprint(time.Now().UnixMilli()))
-	for index := range 10 {
+	for index := 20; index > 0; index-- {
 		script = strings.ReplaceAll(script, fmt.Sprint("ID", index), client.NewPaymentID())
 	}
 	runScript(t, devtest.Start(t, devcluster.Options{IsSecure: true, HasNoDelay: true, Configure: func(cluster *config.Cluster) {

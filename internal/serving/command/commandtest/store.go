@@ -359,3 +359,20 @@ func (s *Store) DeleteElementRange(start, end []byte) {
 	}
 	s.invalidateBorrowed()
 }
+
+// ExecuteRead runs one read on reader, and returns the encoded reply or error.
+func ExecuteRead(reader command.Reader, arguments ...string) string {
+	var (
+		call  command.Call
+		reply resp.Writer
+	)
+	for _, argument := range arguments {
+		call.AppendArgument([]byte(argument))
+	}
+	if new(command.Session).Prepare(&call, &reply) {
+		if err := command.ExecuteRead(&call, reader, &reply); err != nil {
+			reply.WriteError(err.Error())
+		}
+	}
+	return string(reply.Buffer)
+}

@@ -1,0 +1,115 @@
+package command_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/serving/command"
+)
+
+func TestHoldsAgreeWithModel(t *testing.T) {
+	type expectedHold struct {
+		amount   int64
+		deadline time.Time
+		status   string
+	}
+	const floor, bucket = -20000, 250 * time.Millisecond
+	connection, random := newConnection(), rand.New(rand.NewPCG(3, 4))
+	store, holds, balance := connection.Store, []*expectedHold{}, int64(0)
+	expectReply(t, connection, fmt.Sprint("ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR ", floor), "*2 ok...")
+	expectReply(t, connection, "ACCOUNT.OPEN {a}y CURRENCY EUR", "*2 ok...")
+	for step := range 3000 {
+		held := int64(0)
+		for _, hold := range holds {
+			if hold.status == "held" && !hold.deadline.After(store.Now.Latest) {
+				hold.status = "expired"
+			} else if hold.status == "held" {
+				held += hold.amount
+			}
+		}
+		expectReply(t, connection, "ACCOUNT.GET {a}x", fmt.Sprintf("*12 balance :%d held :%d...", balance, held))
+		if damage, err := command.CheckAccount([]byte("{a}x"), store.Keys["{a}x"], store.IterateElements); damage != "" || err != nil || t.Failed() {
+			t.Fatalf("step=%d has damage=%q error=%v", step, damage, err)
+		}
+		index, amount := max(len(holds)-1-random.IntN(100), 0), 1+random.Int64N(300)
+		switch choice := random.IntN(20); {
+		case choice < 10 || len(holds) == 0:
+			timeout, hold, expected := time.Duration(1+random.IntN(60000))*time.Millisecond, &expectedHold{amount: amount, status: "insufficient"}, "-INSUFFICIENT..."
+			if hold.deadline = store.Now.Latest.Add(timeout).Truncate(bucket).Add(bucket); balance-held-amount >= floor {
+				hold.status, expected = "held", "*2 ok..."
+			}
+			expectReply(t, connection, fmt.Sprintf("HOLD {a}h%d {a}x %d TIMEOUT %d", len(holds), amount, timeout.Milliseconds()), expected)
+			holds = append(holds, hold)
+		case choice < 12:
+			expected := map[string]string{"held": "*2 ok...", "released": "*2 duplicate...", "insufficient": "-NOHOLD...", "captured": "-HOLDENDED...", "expired": "-HOLDENDED..."}
+			if expectReply(t, connection, fmt.Sprint("RELEASE {a}h", index), expected[holds[index].status]); holds[index].status == "held" {
+				holds[index].status = "released"
+			}
+		case choice < 14 && holds[index].status == "held":
+			expectReply(t, connection, fmt.Sprintf("CAPTURE {a}c%d {a}h%d {a}y 1", step, index), "*2 ok...")
+			balance, holds[index].status = balance-1, "captured"
+		case choice == 14 && balance-held > floor: // The whole available amount needs every timeout to count.
+			available := balance - held - floor
+			expectReply(t, connection, fmt.Sprintf("TRANSFER {a}over%d {a}x {a}y %d", step, available+1), "-INSUFFICIENT...")
+			expectReply(t, connection, fmt.Sprintf("TRANSFER {a}all%d {a}x {a}y %d", step, available), "*2 ok...")
+			expectReply(t, connection, fmt.Sprintf("TRANSFER {a}back%d {a}y {a}x %d", step, available), "*2 ok...")
+		default:
+			expectReply(t, connection, fmt.Sprintf("HGET {a}h%d status", index), holds[index].status)
+			advanceTime(t, store, time.Duration(random.IntN(1+random.IntN(2)*random.IntN(4000)))*time.Millisecond)
+		}
+	}
+}
+
+func TestHoldStaysEndedIfClockGoesBack(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	expectReply(t, connection, "HOLD {a}h1 {a}x 10 TIMEOUT 1000", "*2 ok...")
+	advanceTime(t, connection.Store, 999*time.Millisecond)
+	expectReply(t, connection, "HGET {a}h1 status", "held")
+	advanceTime(t, connection.Store, time.Second)
+	connection.Store.Configure(command.Settings{})
+	advanceTime(t, connection.Store, -time.Hour)
+	expectReply(t, connection, "RELEASE {a}h1", "-HOLDENDED the hold has ended with status=expired")
+	expectReply(t, connection, "HOLD {a}h2 {a}x 10 TIMEOUT 1000", "*2 ok...")
+	expectReply(t, connection, "HGET {a}h2 status", "held")
+}
+
+func TestBusyAccountIsSweptInBackground(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -1000", "*2 ok...")
+	for index := range 600 {
+		expectReply(t, connection, fmt.Sprintf("HOLD {a}h%d {a}x 1 TIMEOUT %d", index, 1+1000*index), "*2 ok...")
+	}
+	for _, expectedCount := range []int{2 + 600 - 512, 1} {
+		if advanceTime(t, connection.Store, time.Hour); len(connection.Store.Elements) != expectedCount {
+			t.Errorf("element_count=%d, expected %d", len(connection.Store.Elements), expectedCount)
+		}
+		expectReply(t, connection, "ACCOUNT.GET {a}x", "*12 balance :0 held :0...")
+	}
+}
+
+func TestHoldMustEndWithinRetention(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Configure(command.Settings{RequiresTimedKeys: true, PaymentRetention: time.Minute})
+	keyTime := connection.Store.Now.Latest.UnixMilli() - 10000
+	request := fmt.Sprintf("HOLD {a}%08x-%04x-7000-8000-000000000000 {a}x 1 TIMEOUT ", keyTime>>16, keyTime&0xffff)
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	expectReply(t, connection, request+"50001", "-ERR timeout_ms=50001 and the age_ms=10000 of hold_key exceed payment_retention=1m0s...")
+	expectReply(t, connection, request+"50000", "*2 ok...")
+}
+
+func TestAccountsNeedFormatVersion5(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Version = 4
+	for _, request := range []string{"ACCOUNT.OPEN {a}x CURRENCY EUR", "HOLD {a}h {a}x 1 TIMEOUT 1", "CAPTURE {a}c {a}h {a}y 1"} {
+		expectReply(t, connection, request, "-ERR '...")
+		expectReply(t, connection, "MULTI", "+OK")
+		expectReply(t, connection, request, "+QUEUED")
+		execute(t, connection, "EXEC")
+	}
+	if store := connection.Store; len(store.Keys)+len(store.Elements) > 0 {
+		t.Errorf("keys=%q elements=%q, expected none", store.Keys, store.Elements)
+	}
+}
