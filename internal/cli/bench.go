@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/client"
 	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/bench"
@@ -42,6 +43,8 @@ Scenarios:
             a switchover to a voter that has not led, or with --fault-kinds a fault
   split     40,000/s for 30 s on two hash tags; after 3 s each shard is split between
             them, which needs spare hosts
+  overload  1,000/s while another account offers twice its capacity; needs
+            accounts, as in a dev cluster with --secure
 
 Faults need a dev cluster, or --start. With --start, run the same command on every
 machine, adding --host: it starts that machine's processes and injects their faults.`
@@ -61,6 +64,7 @@ type benchCommand struct {
 	options      bench.Options
 	schedule     bench.Schedule
 	churn        bench.Churn
+	overload     bench.Overload
 	machine      devcluster.MachineOptions
 	faultKinds   []string
 	stalls       string
@@ -72,12 +76,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|cold|churn|mixed|gray|stall|direct|split]",
+		Use:       "bench [steady|capacity|search|cold|churn|mixed|gray|stall|direct|split|overload]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "mixed", "gray", "stall", "direct", "split"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "mixed", "gray", "stall", "direct", "split", "overload"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -111,6 +115,10 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&c.stalls, "stalls", string(bench.StallsIndependent), "stall: independent, or serial for one stopped host at a time")
 	flags.BoolVar(&c.churn.StopsControllers, "without-controllers", false, "churn: kill all controllers for the run, so no re-parents or switchovers")
 	flags.BoolVar(&c.churn.IsPassive, "passive", false, "churn: leave re-parents and switchovers to another load generator of the same shards")
+	flags.StringVar((*string)(&c.overload.Kind), "overload-kind", string(bench.FloodWrites), "overload: writes, or reads or retries of old payments")
+	flags.StringVar(&c.overload.User, "overload-user", "maintenance", "overload: `name` of the other account, whose password is in --dir")
+	flags.IntVar(&c.overload.ConnectionCount, "overload-connections", 8, "overload: connections of the other account")
+	flags.Float64Var(&c.overload.Factor, "overload-factor", 2, "overload: its rate, as a multiple of its capacity")
 	flags.TimeVar(&c.schedule.Start, "start", time.Time{}, []string{time.RFC3339}, "`time` at which measurement and faults start on separate machines")
 	flags.StringVar(&c.machine.Host, "host", "", "send no load, but run the processes of this `host` and inject their faults; needs root")
 	flags.TextVar(&c.machine.Subnet, "subnet", netip.Prefix{}, "IPv4 `prefix` of all machines, whose packets --host may delay or drop")
@@ -230,6 +238,8 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 	switch scenario {
 	case "steady":
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 5000)
+	case "overload":
+		c.schedule.Rate = cmp.Or(c.schedule.Rate, 1000)
 	case "cold":
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 100_000)
 		c.schedule.Duration = cmp.Or(c.schedule.Duration, time.Hour)
@@ -292,6 +302,16 @@ func (c *benchCommand) applyChurnDefaults(command *cobra.Command, scenario strin
 func (c *benchCommand) measure(ctx context.Context, benchmark *bench.Bench, report *bench.Report) (err error) {
 	if report.Scenario == "search" {
 		report.HighestRate, report.Runs, err = benchmark.Search(ctx, c.schedule)
+		return err
+	}
+	if report.Scenario == "overload" {
+		credentials := client.Options{Username: c.overload.User}
+		if err := c.admin.resolveClientCredentials(&credentials, ""); err != nil {
+			return err
+		}
+		c.overload.Password = credentials.Password
+		result, err := benchmark.RunOverload(ctx, c.schedule, c.overload)
+		report.Runs = []bench.Result{result}
 		return err
 	}
 	result, err := benchmark.Run(ctx, c.schedule)

@@ -67,6 +67,9 @@ func (r *Result) WriteText(output io.Writer) error {
 			printf("last error: %s", transactions.LastError)
 		}
 	}
+	if r.Overload != nil {
+		printf("%s", r.Overload)
+	}
 	r.printEvents(printf)
 	r.printSplits(printf)
 	if len(r.LateCauses) > 0 {

@@ -62,6 +62,8 @@ type Result struct {
 	Reparents          *Reparents `json:"reparents,omitempty"`
 	Splits             []Split    `json:"splits,omitempty"`
 	Resources          *Resources `json:"resources,omitempty"`
+	// Overload is nil except after RunOverload.
+	Overload *OverloadResult `json:"overload,omitempty"`
 }
 
 // Run is a run in progress.

@@ -10,6 +10,9 @@ var attemptReplacer = strings.NewReplacer("the request was not executed", "this 
 // QualifyForResend rewrites the refusal of a request that a library may have sent before.
 // UNAVAILABLE, which describes the whole request, becomes UNCERTAIN. Other codes describe one attempt, and stay.
 func QualifyForResend(message string) string {
+	if reason, isOverload := strings.CutPrefix(message, overloadPrefix); isOverload {
+		return uncertainOverloadPrefix + reason
+	}
 	message = attemptReplacer.Replace(message)
 	if reason, isUnavailable := strings.CutPrefix(message, string(Unavailable)+" "); isUnavailable {
 		return Uncertain.Sprintf("an earlier attempt of the client library may have been executed: %s", reason)
