@@ -38,6 +38,9 @@ var (
 	// ErrUncertain means that a write may or may not have been committed.
 	// Repeating it with the same payment key or request id settles that.
 	ErrUncertain = errors.New("outcome of the write is unknown")
+	// ErrOverloaded means that the account exceeds its share of the primary or its rate limit. The client does not repeat such a
+	// call: do so after a pause. For a write the error is also ErrUncertain, because an earlier call may have executed it.
+	ErrOverloaded = errors.New("account exceeds its share")
 	// ErrPending means that the call has ended while a payment waits for the shard of its payee. The payer is debited, and the
 	// cluster will credit the payee or refund the payer by itself. The error is also ErrUncertain. Repeating the call reports which.
 	ErrPending = errors.New("payment is pending")
@@ -122,6 +125,9 @@ func wrapError(reply Reply) Reply {
 		err = fmt.Errorf("%w: %w", ErrDeclined, err)
 	} else if errorcode.IsAtomicUnsupported(message) {
 		err = fmt.Errorf("%w: %w", ErrAtomicUnsupported, err)
+	}
+	if errorcode.IsOverload(message) {
+		err = fmt.Errorf("%w: %w", ErrOverloaded, err)
 	}
 	switch index, isCondition, hasIndex := errorcode.ParseIndex(message); {
 	case code == errorcode.Condition:

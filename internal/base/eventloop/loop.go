@@ -39,6 +39,10 @@ type Descriptor interface {
 	CloseWrite() error
 	// GetInputAge returns the time since data last arrived.
 	GetInputAge() time.Duration
+	// GrowReceiveBuffer lets the kernel hold as much unread input as its settings allow.
+	GrowReceiveBuffer()
+	// MeasureUnreadSize returns the bytes that have arrived and are not read.
+	MeasureUnreadSize() int64
 }
 
 // Event is an edge-triggered change of a socket.
@@ -62,7 +66,7 @@ func Start(poller Poller) *Loop {
 	// those of replication, only on a processor that has nothing to run.
 	workerCount := max(1, runtime.GOMAXPROCS(0)*3/4-1)
 	l := &Loop{poller: poller, workers: NewPool(PoolOptions{MinWorkerCount: workerCount, MaxWorkerCount: workerCount})}
-	l.workers.batchLength = loopBatchLength
+	l.workers.batchLength, l.workers.hasLanes = loopBatchLength, true
 	l.polling.Go(l.poll)
 	return l
 }
@@ -82,7 +86,7 @@ func (l *Loop) Add(connection net.Conn, task func(*Socket)) (err error) {
 	return nil
 }
 
-// Submit runs job, which must not block, on a worker.
+// Submit runs job, which must not block, on a worker. A job with a method GetLane waits in that Lane.
 func (l *Loop) Submit(job Job) { l.workers.Submit(job) }
 
 // Close waits until every task has returned.

@@ -149,6 +149,20 @@ func (d *descriptor) GetInputAge() time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+func (d *descriptor) MeasureUnreadSize() int64 {
+	var size int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(d.number), unix.SIOCINQ, uintptr(unsafe.Pointer(&size))) // It cannot fail on an open TCP socket.
+	return int64(size)
+}
+
+// GrowReceiveBuffer uses SO_RCVLOWAT, for which Linux grows the buffer up to net.ipv4.tcp_rmem. SO_RCVBUF
+// is limited by net.core.rmem_max, which is lower by default, and would end the automatic tuning.
+func (d *descriptor) GrowReceiveBuffer() {
+	const size = 4 << 20
+	_ = unix.SetsockoptInt(d.number, unix.SOL_SOCKET, unix.SO_RCVLOWAT, size) // Neither can fail on an open socket.
+	_ = unix.SetsockoptInt(d.number, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+}
+
 func (d *descriptor) Close() error {
 	d.poller.mutex.Lock()
 	delete(d.poller.sockets, d.key)

@@ -36,9 +36,11 @@ type Pool struct {
 	// A worker takes batchLength jobs at a time.
 	batchLength         int
 	countIdleProcessors func() int
+	// hasLanes is set for the workers of a Loop, whose order holds only within each Lane.
+	hasLanes bool
 
 	mutex                    sync.Mutex
-	queue                    []Job
+	queue                    laneQueue
 	workerCount, workerLimit int
 	// isStartingWorker is set until the newest worker takes its first batch.
 	isStartingWorker, isAdjusting bool
@@ -53,14 +55,14 @@ func NewPool(options PoolOptions) *Pool {
 func (p *Pool) Submit(job Job) {
 	p.mutex.Lock()
 	defer p.startWorkerAndUnlock()
-	p.queue = append(p.queue, job)
+	p.addLocked(job)
 }
 
 // CountQueued returns the number of jobs that wait for a worker.
 func (p *Pool) CountQueued() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.queue)
+	return p.queue.length
 }
 
 // Resume starts the jobs that PoolOptions.IsPaused has held back.
@@ -73,7 +75,9 @@ func (p *Pool) Resume() {
 func (p *Pool) submitAndRunBatch(jobs []Job) {
 	var buffer [loopBatchLength]Job
 	p.mutex.Lock()
-	p.queue = append(p.queue, jobs...)
+	for _, job := range jobs {
+		p.addLocked(job)
+	}
 	batch := p.removeBatch(buffer[:])
 	p.startWorkerAndUnlock()
 	for _, job := range batch {
@@ -82,13 +86,13 @@ func (p *Pool) submitAndRunBatch(jobs []Job) {
 }
 
 func (p *Pool) hasRunnableJob() bool {
-	return len(p.queue) > 0 && (p.options.IsPaused == nil || !p.options.IsPaused())
+	return p.queue.length > 0 && (p.options.IsPaused == nil || !p.options.IsPaused())
 }
 
 // startWorkerAndUnlock starts workers one at a time, each from the one before. Only
 // a full batch is worth waking another thread.
 func (p *Pool) startWorkerAndUnlock() {
-	needsWorker := p.hasRunnableJob() && !p.isStartingWorker && (p.workerCount == 0 || len(p.queue) >= p.batchLength)
+	needsWorker := p.hasRunnableJob() && !p.isStartingWorker && (p.workerCount == 0 || p.queue.length >= p.batchLength)
 	shouldStart := needsWorker && p.workerCount < p.workerLimit
 	if shouldStart {
 		p.workerCount, p.isStartingWorker = p.workerCount+1, true
@@ -133,15 +137,14 @@ func (p *Pool) takeBatch(buffer []Job, isNewWorker bool) []Job {
 	return nil
 }
 
-func (p *Pool) removeBatch(buffer []Job) []Job {
-	count := copy(buffer[:p.batchLength], p.queue)
-	clear(p.queue[:count])
-	if count == len(p.queue) {
-		p.queue = p.queue[:0]
-	} else {
-		p.queue = p.queue[count:]
+func (p *Pool) removeBatch(buffer []Job) []Job { return p.queue.remove(buffer[:p.batchLength]) }
+
+func (p *Pool) addLocked(job Job) {
+	var lane *Lane
+	if owned, ok := job.(laneJob); ok && p.hasLanes {
+		lane = owned.GetLane()
 	}
-	return buffer[:count]
+	p.queue.add(job, lane)
 }
 
 func (p *Pool) adjustLimit() {

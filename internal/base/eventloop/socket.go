@@ -28,6 +28,7 @@ type Socket struct {
 	// isDrained says that the last read emptied the kernel's buffer.
 	isDrained  bool
 	burstCount uint64
+	readSize   int64
 
 	isHungUp, isReset, isReadClosed, isInterrupted atomic.Bool
 	onHangUp                                       atomic.Pointer[func()]
@@ -107,7 +108,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 			return 0, os.ErrDeadlineExceeded
 		}
 		count, err := s.descriptor.Read(buffer)
-		if s.isDrained && count > 0 {
+		if s.readSize += int64(max(0, count)); s.isDrained && count > 0 {
 			s.burstCount++
 		}
 		if s.isDrained = count < len(buffer); !s.isDrained {
@@ -132,6 +133,18 @@ func (s *Socket) SetHangUpHandler(handle func()) { s.onHangUp.Store(&handle) }
 
 // CountBursts tells the task how often it has read input after having read all earlier input.
 func (s *Socket) CountBursts() uint64 { return s.burstCount }
+
+// GetReadSize tells the task how many bytes it has read.
+func (s *Socket) GetReadSize() int64 { return s.readSize }
+
+// IsDrained tells the task whether its last read took all input.
+func (s *Socket) IsDrained() bool { return s.isDrained }
+
+// MeasureUnreadSize tells the task how many bytes wait in the kernel. It takes a system call.
+func (s *Socket) MeasureUnreadSize() int64 { return s.descriptor.MeasureUnreadSize() }
+
+// GrowReceiveBuffer moves a backlog from the peer's kernel to this one, where MeasureUnreadSize shows it. Only the task may call it.
+func (s *Socket) GrowReceiveBuffer() { s.descriptor.GrowReceiveBuffer() }
 
 // GetInputAge tells the task how long ago data last reached the kernel. It takes a system call.
 func (s *Socket) GetInputAge() time.Duration { return s.descriptor.GetInputAge() }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"iter"
 	"sync/atomic"
 )
@@ -25,6 +26,7 @@ type task struct {
 	resume     func() (suspension, bool)
 	suspend    func(suspension) bool
 	inputState atomic.Int32
+	lane       atomic.Pointer[Lane]
 }
 
 func (t *task) start(body func()) {
@@ -34,6 +36,21 @@ func (t *task) start(body func()) {
 		body()
 	})
 	t.loop.Submit((*resumption)(t))
+}
+
+// SetLane selects the Lane of the socket's later jobs, or with nil the default one.
+func (t *task) SetLane(lane *Lane) { t.lane.Store(lane) }
+
+// GetLane returns the argument of SetLane.
+func (t *task) GetLane() *Lane { return t.lane.Load() }
+
+// IsLoopBehind reports whether a full batch of jobs waits in the socket's Lane, and returns their number.
+func (t *task) IsLoopBehind() (isBehind bool, jobCount int) {
+	workers := t.loop.workers
+	workers.mutex.Lock()
+	defer workers.mutex.Unlock()
+	jobCount = len(cmp.Or(t.GetLane(), &workers.queue.defaultLane).queue)
+	return jobCount >= loopBatchLength, jobCount
 }
 
 // MoveTo queues the calling task in pool, where it stays until its next Read.
@@ -53,6 +70,9 @@ func (t *task) markInputReady() bool { return t.inputState.Swap(inputReady) == i
 
 // resumption is a task as a Job.
 type resumption task
+
+// GetLane implements laneJob.
+func (r *resumption) GetLane() *Lane { return r.lane.Load() }
 
 // Run resumes the task, and passes it on only after it has suspended itself again.
 func (r *resumption) Run() {

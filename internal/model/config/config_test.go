@@ -67,7 +67,7 @@ func TestCreateRoundTrips(t *testing.T) {
 	if err := expected.Create(path); err != nil {
 		t.Fatal(err)
 	}
-	expected.Security.Users = Accounts{{"shop", RoleReadWrite, HashPassword("secret")}}
+	expected.Security.Users = Accounts{{Name: "shop", Role: RoleReadWrite, PasswordSHA256: HashPassword("secret")}}
 	if err := AppendSecurity(path, expected.Security); err != nil {
 		t.Fatal(err)
 	}
@@ -135,7 +135,7 @@ func TestCheckExposure(t *testing.T) {
 }
 
 func TestAuthenticate(t *testing.T) {
-	accounts := Accounts{{"shop", RoleReadWrite, HashPassword("old")}, {"shop", RoleReadWrite, HashPassword("new")}, {"audit", RoleReadOnly, HashPassword("other")}}
+	accounts := Accounts{{Name: "shop", Role: RoleReadWrite, PasswordSHA256: HashPassword("old")}, {Name: "shop", Role: RoleReadWrite, PasswordSHA256: HashPassword("new")}, {Name: "audit", Role: RoleReadOnly, PasswordSHA256: HashPassword("other")}}
 	testCases := []struct {
 		name, password string
 		expected       AccountRole

@@ -29,7 +29,7 @@ func GenerateAccount(clusterDirectory, name string, role AccountRole) (Account, 
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return Account{}, err
 	}
-	return Account{name, role, HashPassword(password)}, os.WriteFile(path, []byte(password+"\n"), 0o600)
+	return Account{Name: name, Role: role, PasswordSHA256: HashPassword(password)}, os.WriteFile(path, []byte(password+"\n"), 0o600)
 }
 
 // ReadPassword returns the contents of the file at path without its line ending.

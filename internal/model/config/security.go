@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -48,6 +49,26 @@ type Account struct {
 	// PasswordSHA256 is in hexadecimal. A fast hash suffices for the random
 	// passwords that `cascade init` generates, and keeps reconnects cheap.
 	PasswordSHA256 string `yaml:"password_sha256"`
+	// Priority is a user's weight when several saturate a node, from 1 to MaxPriority. The default is 1.
+	Priority int `yaml:"priority,omitempty"`
+	// RateLimit bounds a user's requests per second on each node. It protects other users even from short bursts. It is off by default, because
+	// it also refuses requests that an idle node could serve. Set it for an account whose peak is known (journal/fair-shares.md).
+	RateLimit int `yaml:"rate_limit,omitempty"`
+}
+
+// MaxPriority bounds Account.Priority.
+const MaxPriority = 10
+
+// checkShares validates the priorities and rate limits of accounts, which are users if isAllowed.
+func (v *validator) checkShares(listKey string, accounts Accounts, isAllowed bool) {
+	for index, account := range accounts {
+		key := fmt.Sprintf("%s[%d]", listKey, index)
+		first := accounts[slices.IndexFunc(accounts, func(other Account) bool { return other.Name == account.Name })]
+		v.check(account.Priority >= 0 && account.Priority <= MaxPriority, key+".priority", account.Priority, "expected 1 to %d", MaxPriority)
+		v.check(account.RateLimit >= 0, key+".rate_limit", account.RateLimit, "expected a positive number of requests per second")
+		v.check(isAllowed || account.Priority == 0 && account.RateLimit == 0, key+".name", account.Name, "only users have a priority or rate_limit")
+		v.check(account.Priority == first.Priority && account.RateLimit == first.RateLimit, key+".name", account.Name, "expected the same priority and rate_limit in each entry of this name")
+	}
 }
 
 // Accounts is a list of accounts. A name may appear twice, with two passwords,

@@ -57,6 +57,8 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 		v.check(len(c.Security.Users) == 0, "security.anonymous_role", role, "every client must authenticate if security.users is set; remove one of the two")
 	}
 	v.checkAccounts("security.operators", c.Security.Operators, RoleViewer, RoleOperator)
+	v.checkShares("security.users", c.Security.Users, true)
+	v.checkShares("security.operators", c.Security.Operators, false)
 	for index, address := range c.ExternalStore {
 		v.checkAddress(fmt.Sprintf("external_store[%d]", index), address)
 	}

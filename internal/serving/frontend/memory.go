@@ -50,6 +50,11 @@ func NewMemory(options MemoryOptions) *Memory {
 // GetUptime reads a monotonic clock whose readings fit an atomic integer and are never 0.
 func (m *Memory) GetUptime() time.Duration { return time.Since(m.createdAt) + 1 }
 
+// ConvertToUptime returns what GetUptime read at instant.
+func (m *Memory) ConvertToUptime(instant time.Time) time.Duration {
+	return instant.Sub(m.createdAt) + 1
+}
+
 // IsUnused reports whether nothing is charged.
 func (m *Memory) IsUnused() bool {
 	return m.Used() == 0 && m.watchSize.Load() == 0 && !m.isOvercommitted.Load()

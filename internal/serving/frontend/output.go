@@ -110,6 +110,9 @@ func (o *Output) schedule() {
 	}
 }
 
+// GetLane makes the replies wait in the lane of their socket.
+func (o *Output) GetLane() *eventloop.Lane { return o.ready.Socket.GetLane() }
+
 // Run implements eventloop.Job. It writes the replies that are in order.
 func (o *Output) Run() {
 	o.isScheduled.Store(false)

@@ -174,7 +174,9 @@ func (c *connection) ReadInput(buffer []byte) (int, error) {
 // recordArrival sets the session's view of the input that was just read, which followsPause if the socket was empty before.
 func (c *connection) recordArrival(followsPause bool) (startsBurst bool) {
 	s := &c.session
-	s.receivedAt = time.Now()
+	if s.receivedAt = time.Now(); followsPause && c.IsBetweenRequests() && !c.Output.HasUnsent() {
+		s.pauseIndex++
+	}
 	if startsBurst = followsPause && c.IsBetweenRequests() && s.receivedAt.Sub(c.backlogReadAt) >= burstDuration; startsBurst {
 		s.burstIndex, c.backlogReadAt = s.burstIndex+1, time.Time{}
 	} else if !c.backlogReadAt.IsZero() {

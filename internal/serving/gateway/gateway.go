@@ -80,6 +80,8 @@ type gateway struct {
 	acceptedCount atomic.Int64
 	logLimiter    rate.Sometimes
 	busy          busyList
+	// lanes maps the name of each account that has authenticated to its *eventloop.Lane.
+	lanes sync.Map
 }
 
 // Serve serves the clients of a TCP listener until ctx ends, or the first contact with the

@@ -20,8 +20,8 @@ type operation struct {
 	shard    int
 	class    trafficClass
 
-	receivedAt time.Time
-	burstIndex uint64
+	receivedAt             time.Time
+	burstIndex, pauseIndex uint64
 	// isLargeWrite is the result of IsLargeWrite. Any shard can answer an operation that isKeyless.
 	isLargeWrite, isKeyless bool
 	// redirectCount counts the moves of a keyless operation to another shard.

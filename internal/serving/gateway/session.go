@@ -28,6 +28,8 @@ type session struct {
 	receivedAt time.Time
 	// burstIndex changes whenever the client may have finished writing a pipeline.
 	burstIndex uint64
+	// pauseIndex changes whenever the gateway has read all complete requests, and written all known replies.
+	pauseIndex uint64
 	// isShuttingDown makes every operation fail.
 	isShuttingDown bool
 
@@ -167,7 +169,7 @@ func (s *session) addOperation(added *operation) {
 	case s.isShuttingDown:
 		added.Abandon(errorcode.Unavailable, errShutdown.Error())
 	default:
-		added.identity, added.receivedAt, added.burstIndex = s.identity, s.receivedAt, s.burstIndex
+		added.identity, added.receivedAt, added.burstIndex, added.pauseIndex = s.identity, s.receivedAt, s.burstIndex, s.pauseIndex
 		s.pipeline.add(added)
 		return
 	}

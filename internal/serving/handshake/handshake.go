@@ -42,6 +42,8 @@ type Client struct {
 	AcceptsRedirect bool
 	// AcceptsDeferred is set by CLIENT CAPA deferred.
 	AcceptsDeferred bool
+	// IsShared is set by CLIENT CAPA shared.
+	IsShared bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -185,6 +187,7 @@ func (c *Client) RunClient(operands [][]byte) {
 		for _, name := range operands {
 			c.AcceptsRedirect = c.AcceptsRedirect || isKeyword(name, "redirect")
 			c.AcceptsDeferred = c.AcceptsDeferred || isKeyword(name, "deferred")
+			c.IsShared = c.IsShared || isKeyword(name, "shared")
 		}
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode nothing is cached before

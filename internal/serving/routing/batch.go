@@ -17,6 +17,8 @@ type skippedRequest struct {
 	index int
 	// skippedAt is the time of the batch's first skip.
 	skippedAt time.Time
+	// overloadReply is nil unless the request was refused for an overload.
+	overloadReply []byte
 }
 
 // Add makes request the last of the batch. Call it before Stream.Submit.
@@ -26,7 +28,7 @@ func (b *Batch) Add(request *Request) {
 }
 
 // SkipRest keeps the requests that are added from now on from being sent.
-func (b *Batch) SkipRest() { b.skipFrom(b.requestCount) }
+func (b *Batch) SkipRest() { b.skipFrom(b.requestCount, nil) }
 
 // GetSkipTime returns when a request was first skipped, or zero if none was.
 func (b *Batch) GetSkipTime() time.Time {
@@ -36,9 +38,15 @@ func (b *Batch) GetSkipTime() time.Time {
 	return time.Time{}
 }
 
-func (b *Batch) skipFrom(index int) {
+// IsOverloaded reports whether the first skipped request was refused for an overload.
+func (b *Batch) IsOverloaded() bool {
+	skipped := b.firstSkipped.Load()
+	return skipped != nil && skipped.overloadReply != nil
+}
+
+func (b *Batch) skipFrom(index int, overloadReply []byte) {
 	for current := b.firstSkipped.Load(); current == nil || index < current.index; current = b.firstSkipped.Load() {
-		replacement := &skippedRequest{index, time.Now()}
+		replacement := &skippedRequest{index, time.Now(), overloadReply}
 		if current != nil {
 			replacement.skippedAt = current.skippedAt
 		}
@@ -46,7 +54,7 @@ func (b *Batch) skipFrom(index int) {
 	}
 }
 
-// IsSkipped reports whether the request, or an earlier one of its Batch, was not sent for lack of time. Any goroutine may call it.
+// IsSkipped reports whether the request, or an earlier one of its Batch, was not sent for lack of time, or was refused for an overload. Any goroutine may call it.
 func (r *Request) IsSkipped() bool {
 	if r.batch == nil {
 		return false

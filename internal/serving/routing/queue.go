@@ -57,6 +57,8 @@ type attempt struct {
 	// stopCause ends the attempt once every sent request is answered.
 	stopCause    error
 	hasSucceeded bool
+	// overloadReply is the refusal that has made errOverloaded the stopCause, or nil.
+	overloadReply []byte
 	// nextMinLease is the Request.minLease of the next attempt.
 	nextMinLease time.Duration
 }
@@ -249,6 +251,9 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 	if errors.Is(cause, errFenced) {
 		q.renewRequestsLocked()
 	}
+	if q.attempt != nil && q.attempt.overloadReply != nil {
+		finished = q.refuseUnsentLocked()
+	}
 	q.attempt, q.lastError = nil, cause
 	q.requests = slices.DeleteFunc(q.requests, func(request *Request) bool {
 		if request.pendingReplyCount > 0 && !request.isFinished {
@@ -264,7 +269,7 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 		return request.isFinished || request.isInternal
 	})
 	for _, request := range q.deferred {
-		if !errors.Is(cause, errFenced) { // That keeps the link and its primary.
+		if !keepsLink(cause) {
 			q.repeatDeferredLocked(request)
 		}
 	}
@@ -279,7 +284,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	defer func() { completeRequests(aborted...) }()
 	abandonRequest := func(request *Request, reason string) {
 		if request.batch != nil {
-			request.batch.skipFrom(request.batchIndex)
+			request.batch.skipFrom(request.batchIndex, nil)
 		}
 		if request.Abandon(errorcode.Unavailable, reason); !request.deferCompletionLocked() {
 			aborted = append(aborted, request)
@@ -296,6 +301,10 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration())
 		switch {
 		case request.isFinished:
+		case request.GetOverloadReply() != nil:
+			if request.RefuseForOverload(request.GetOverloadReply()); !request.deferCompletionLocked() {
+				aborted = append(aborted, request)
+			}
 		case request.IsSkipped():
 			abandonRequest(request, "an earlier request of its batch was not sent")
 		case !leaseEnd.IsZero() && (!now.Before(leaseEnd) || request.lacksTime(now)):
@@ -397,7 +406,12 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 		if a.isFenced && (ParseErrorCode(reply) == errorcode.DiskFull || request.IsIdempotent && classifyReply(reply) == errorcode.OutcomeFailed) {
 			request.MayHaveExecuted = false
 		}
-		if request.recordReply(reply); request.isFinished && !q.awaitFinalReplyLocked(request) && !request.deferCompletionLocked() {
+		if IsOverload(reply) && !request.isInternal && a.overloadReply != nil {
+			request.RefuseForOverload(a.overloadReply)
+		} else {
+			request.recordReply(reply)
+		}
+		if request.isFinished && !q.awaitFinalReplyLocked(request) && !request.deferCompletionLocked() {
 			finished = request
 		}
 	}
@@ -432,6 +446,8 @@ func (q *queue) updateSessionLocked(request *Request, reply []byte) (isRenumbere
 func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
 	a := q.attempt
 	switch outcome := classifyReply(reply); {
+	case IsOverload(reply):
+		a.recordOverloadLocked(reply)
 	case outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown:
 		if message := getErrorMessage(reply); a.stopCause == nil && message == errFenced.Error() {
 			q.recordFencedLocked(request)

@@ -37,11 +37,20 @@ type StreamOptions struct {
 	Identity Identity
 	// HasStandby keeps a connection to every voter, so that a failover waits for no handshake.
 	HasStandby bool
+	// IsShared says that the stream carries the requests of many clients, so a node does not take its backlog for a bulk load.
+	IsShared bool
 	// WriteInterval is the least time between partial batches while many requests are in flight.
 	// It saves both ends system calls and packets, and adds half of itself to the mean latency.
 	WriteInterval time.Duration
 	// Memory may be nil.
 	Memory Memory
+}
+
+func (o *StreamOptions) listCapabilities() []string {
+	if o.IsShared {
+		return []string{"deferred", "shared"}
+	}
+	return []string{"deferred"}
 }
 
 // Stream executes requests on a shard's primary, once each and in the order of submission.
@@ -137,7 +146,7 @@ func (s *Stream) run() {
 		if rejection, ok := errors.AsType[*RejectionError](err); ok {
 			s.queue.finishEach(func(request *Request) { request.recordReply(rejection.Reply) })
 		}
-		if errors.Is(err, errFenced) { // The primary works, and a probe would cost the requests another round trip.
+		if keepsLink(err) { // The primary works, and a probe would cost the requests another round trip.
 			failedRoute, delay = nil, 0
 			continue
 		}
@@ -154,6 +163,11 @@ func (s *Stream) run() {
 		case <-s.ctx.Done():
 		}
 	}
+}
+
+// keepsLink reports whether an attempt that has ended with cause has left the link and its primary working.
+func keepsLink(cause error) bool {
+	return errors.Is(cause, errFenced) || errors.Is(cause, errOverloaded)
 }
 
 // runAttempt sends requests to the primary of route until that fails, refuses one or is replaced.

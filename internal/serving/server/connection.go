@@ -100,6 +100,7 @@ func (c *connection) finish(cause error) {
 		c.server.connections.primaryBoundCount.Add(-1)
 	}
 	c.Call = nil
+	c.pipeline.admission.endRefusal()
 	c.session.reset()
 	c.Quota.ReleaseWatches()
 	if c.Output.WaitUntilIdle(); !errors.Is(cause, io.EOF) && c.Context.Err() == nil {
@@ -163,7 +164,7 @@ func (c *connection) WaitForCapacity() error {
 }
 
 // LeaveLoop implements frontend.Handler.
-func (c *connection) LeaveLoop() { c.Socket.MoveTo(c.server.scheduler.local.pool) }
+func (c *connection) LeaveLoop() { c.Socket.MoveTo(c.pipeline.permit.share.local.pool) }
 
 // ReadInput implements frontend.Handler. It lets the registry evict an idle connection while it waits.
 func (c *connection) ReadInput(buffer []byte) (int, error) {
@@ -179,6 +180,7 @@ func (c *connection) ReadInput(buffer []byte) (int, error) {
 	if c.receivedAt = time.Now(); hadLargeReplies {
 		c.replies.Buffer = eventloop.AcquireBuffer()
 	}
+	c.pipeline.admission.recordRead(c.server.memory.ConvertToUptime(c.receivedAt), c.Socket.CountBursts() != c.burstCount && c.IsBetweenRequests())
 	if burstCount := c.Socket.CountBursts(); burstCount != c.burstCount {
 		c.burstCount = burstCount
 		if c.pipeline.stream.BeginBurst(); !c.pipeline.stream.IsResumable() {
@@ -231,14 +233,15 @@ func (c *connection) dispatchCall(call *command.Call) {
 		c.session.Abort()
 		writeErrorf(&c.replies, "Command '%s' not allowed inside a transaction", local.name)
 	case local != nil:
-		c.pipeline.acquirePermit(c.server.scheduler.local, true)
+		c.pipeline.acquirePermit(c.pipeline.permit.share.local, true)
 		local.execute(c, call.Arguments)
+		c.pipeline.selectShare()
 	case c.session.RefuseCachedCommand(call.Arguments[0]):
 		c.session.Abort()
 	case c.session.Prepare(call, &c.replies):
 		c.router.routeCall(call, c.receivedAt)
 	default:
 		c.router.redirectQueuedCall()
-		c.pipeline.acquirePermit(c.server.scheduler.local, false)
+		c.pipeline.acquirePermit(c.pipeline.permit.share.local, false)
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/serving/executor"
@@ -20,6 +21,8 @@ type exchange struct {
 	// class filled the group, and counts classSize bytes of it as pending and delayedSize as delayed.
 	class                  *trafficClass
 	classSize, delayedSize int
+	// submittedAt is the uptime at submit, or 0 if the latency says nothing about the queue or is recorded.
+	submittedAt time.Duration
 	// usesOverlay describes the group when it was submitted.
 	usesOverlay bool
 	// acceptsDeferred describes the client. finalReplies is nil unless the group has provisional replies.
@@ -55,6 +58,7 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 		q.hasStandby = true
 		q.forwarder.getStream(streamKey{identity: x.identity, hasPayment: true}) // Forwarding will then wait for no handshake.
 	}
+	x.submittedAt = x.pipeline.memory.GetUptime()
 	class.addPending(x.classSize)
 	x.pipeline.client.Output.AddEntry(&x.entry, x, x.Memory.Size())
 	target.Submit(&x.Group)
@@ -62,7 +66,7 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 
 // markDelayed keeps a group that waits for large requests from pausing the requests of its class that need not wait.
 func (x *exchange) markDelayed() {
-	if x.classSize > 0 && x.class.delayedSize.Load() < maxDelayedSize {
+	if x.submittedAt = 0; x.classSize > 0 && x.class.delayedSize.Load() < maxDelayedSize {
 		x.classSize, x.delayedSize = 0, x.classSize
 		x.class.delayedSize.Add(int64(x.delayedSize))
 		x.class.addPending(-x.delayedSize)
@@ -71,6 +75,11 @@ func (x *exchange) markDelayed() {
 
 // handleOutcomes implements executor.Group.OnComplete.
 func (x *exchange) handleOutcomes() {
+	if x.submittedAt != 0 && len(x.Failures) == 0 {
+		now := x.pipeline.memory.GetUptime()
+		x.pipeline.refuser.server.scheduler.window.RecordAnswer(now, now-x.submittedAt)
+		x.submittedAt = 0
+	}
 	if channels := x.pipeline.refuser.server.options.Channels; len(x.Tickets) > 0 && channels != nil {
 		if x.acceptsDeferred {
 			x.deferTickets(channels)

@@ -101,7 +101,7 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.streams[key] == nil {
-		options := routing.StreamOptions{Identity: key.identity}
+		options := routing.StreamOptions{Identity: key.identity, IsShared: true}
 		if key.hasPayment {
 			options.HasStandby, options.WriteInterval = true, routing.BatchingInterval
 		}

@@ -120,8 +120,9 @@ func (q *forwardQueue) handleReply(request *forwardedRequest) {
 	defer q.mutex.Unlock()
 	request.isAnswered, q.lastReplyAt = true, time.Now()
 	// The stream has ended with this node, or has skipped the request. Neither it nor a later one has had an effect.
+	// An overload is redirected too: the later requests are, and a library would send those before the application's retry.
 	code := routing.ParseErrorCode(request.Reply)
-	if code == errorcode.ClusterDown || code == errorcode.Unavailable && request.IsSkipped() && !request.MayHaveExecuted {
+	if code == errorcode.ClusterDown || routing.IsOverload(request.Reply) || code == errorcode.Unavailable && request.IsSkipped() && !request.MayHaveExecuted {
 		request.Reply = nil
 	}
 	if request.Reply == nil || request.IsSkipped() {

@@ -43,7 +43,7 @@ func (r *router) chooseExecutionPath(call *command.Call) executionPath {
 	}
 	// A snapshot has the connection's earlier writes only once they are answered. A short range read does not wait for that.
 	if p.hasOverlayRequests() {
-		if p.acquirePermit(p.permit.scheduler.data, true); !call.IsKeyScan() && p.executor.IsSmallRead(call) {
+		if p.acquirePermit(p.permit.share.data, true); !call.IsKeyScan() && p.executor.IsSmallRead(call) {
 			return pathExecutor
 		}
 		p.drain()

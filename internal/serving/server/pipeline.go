@@ -36,6 +36,7 @@ type pipeline struct {
 	stream       executor.Stream
 	refuser      refuser
 	permit       permit
+	admission    admission
 	forwardQueue forwardQueue
 	// replyMemory covers replies.
 	replyMemory  memorybudget.Reservation
@@ -52,9 +53,9 @@ type pipeline struct {
 
 func (p *pipeline) initialize(c *connection, socket *eventloop.Socket) {
 	p.client, p.executor, p.requests, p.memory = &c.Connection, c.server.executor, c.server.metrics.requests, c.server.memory
-	p.session, p.replies, p.permit = &c.session, &c.replies, permit{scheduler: c.server.scheduler, socket: socket}
+	p.session, p.replies, p.permit = &c.session, &c.replies, permit{share: c.server.scheduler.shares[""], socket: socket}
 	p.forwardQueue.forwarder, p.stream.KnowsPeer = c.server.forwarder, c.server.topology.knowsPeer
-	p.refuser.server, p.refuser.stream = c.server, &p.stream
+	p.refuser.server, p.refuser.stream, p.admission.connection = c.server, &p.stream, c
 }
 
 // beginRequest follows the parsing of call, behind which bufferedSize bytes of input are buffered.
@@ -66,13 +67,22 @@ func (p *pipeline) beginRequest(bufferedSize int) {
 // acquirePermit returns once the connection may work on a request of class requested.
 func (p *pipeline) acquirePermit(requested *trafficClass, mayBlock bool) {
 	class := p.permit.classify(requested)
-	if p.stream.IsRefusing() {
-		class = p.permit.scheduler.local
+	if p.stream.IsRefusing() || p.admission.refusal != nil {
+		class = p.permit.share.local
 	}
 	if class != p.permit.class && (p.permit.class != nil || len(p.replies.Buffer) > 0 && mayBlock) {
 		p.flush()
 	}
 	p.permit.acquire(class, mayBlock)
+}
+
+// selectShare follows a command that may have changed the connection's account.
+func (p *pipeline) selectShare() {
+	if share := p.permit.share.scheduler.shares[p.session.user]; share != p.permit.share {
+		p.flush()
+		p.permit.share = share
+		p.permit.socket.SetLane(&share.lane)
+	}
 }
 
 // mayBlock reports whether adding the prepared call to a group reads storage. A TRANSFER's keys are read at the flush.
@@ -111,6 +121,8 @@ func (p *pipeline) flush() {
 func (p *pipeline) startPrefetch(group *executor.Group) {
 	if !p.executor.TryPrefetch(group) {
 		p.permit.acquire(p.permit.class, true)
+		p.permit.share.diskTurn.Lock()
+		defer p.permit.share.diskTurn.Unlock()
 		p.executor.WaitAndPrefetch(group)
 	}
 }
@@ -134,7 +146,7 @@ func (p *pipeline) readStorage(mayBlock bool, attempt func() error) error {
 	isRetry := false
 	return p.client.Quota.Retry(p.client.Context, func() error {
 		// An attempt reads a value before it finds that there is no memory for it.
-		if p.acquirePermit(p.permit.scheduler.data, mayBlock); isRetry && p.memory.IsUnderPressure() {
+		if p.acquirePermit(p.permit.share.data, mayBlock); isRetry && p.memory.IsUnderPressure() {
 			return memorybudget.ErrExhausted
 		}
 		isRetry = true

@@ -74,9 +74,9 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 
 // routeCall answers or submits the pipeline's prepared call, which arrived at receivedAt.
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
-	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
+	r.pipeline.acquirePermit(r.pipeline.permit.share.data, r.pipeline.mayBlock() && r.pipeline.admission.refusal == nil)
 	token, hasToken := call.ReadAfter()
-	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || hasToken && !r.waitForToken(call, token, receivedAt) {
+	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || !r.pipeline.admission.admit(call) || hasToken && !r.waitForToken(call, token, receivedAt) {
 		call.RecordRefusal()
 		return
 	}

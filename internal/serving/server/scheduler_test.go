@@ -62,7 +62,7 @@ func (f *fixture) startPacedReads(valueSize, readCount int) (waitForReads func()
 		for _, reader := range readers {
 			reader.expectReplies(value)
 		}
-		if size := f.server.scheduler.data.delayedSize.Load(); size != 0 {
+		if size := f.server.scheduler.shares[""].data.delayedSize.Load(); size != 0 {
 			f.t.Errorf("delayed_size=%d after the last reply, expected 0", size)
 		}
 	}
@@ -90,8 +90,8 @@ func TestReadsThatWaitForLargeWriteHoldBoundedMemory(t *testing.T) {
 }
 
 func TestRequestsAfterPaymentShareItsClass(t *testing.T) {
-	classes := newScheduler()
-	permit := permit{scheduler: classes}
+	classes := New(Options{}).scheduler.shares[""]
+	permit := permit{share: classes}
 	permit.observeRequest([][]byte{[]byte("FCALL"), []byte("Transfer")}, 0)
 	if permit.classify(classes.data) != classes.singlePayment {
 		t.Error("a payment that arrived alone is not in the class of single payments")

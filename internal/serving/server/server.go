@@ -125,7 +125,6 @@ func New(options Options) *Server {
 		executor:    options.Executor,
 		logLimiter:  rate.Sometimes{Interval: time.Second},
 		localSpecs:  listLocalSpecs(),
-		scheduler:   newScheduler(),
 		newPoller:   eventloop.NewPoller,
 		connections: registry{members: make(map[*connection]*list.Element), socketReleased: wakeup.New()},
 	}
@@ -134,6 +133,7 @@ func New(options Options) *Server {
 	s.memory = frontend.NewMemory(frontend.MemoryOptions{Size: options.BufferSize, OnEviction: s.reportEviction})
 	s.connections.getUptime = s.memory.GetUptime
 	s.metrics = newMetrics(s)
+	s.scheduler = newScheduler(s)
 	s.forwarder = newForwarder(s)
 	if options.GetTLSConfig != nil {
 		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}

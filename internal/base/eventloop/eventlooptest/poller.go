@@ -66,6 +66,7 @@ type descriptor struct {
 	received, unsent chan []byte
 	unread           []byte
 	receivedAt       atomic.Int64
+	unreadSize       atomic.Int64
 	isSending        atomic.Bool
 	hasFailed        atomic.Bool
 	isWriteClosed    atomic.Bool
@@ -80,6 +81,7 @@ func (d *descriptor) receive() {
 			d.poller.report(eventloop.Event{Socket: d.socket, IsHungUp: true, IsReset: errors.Is(err, syscall.ECONNRESET)})
 			return
 		}
+		d.unreadSize.Add(int64(count))
 		d.receivedAt.Store(time.Now().UnixNano())
 		select {
 		case d.received <- bytes.Clone(buffer[:count]):
@@ -108,7 +110,7 @@ func (d *descriptor) Read(buffer []byte) (count int, err error) {
 		copied := copy(buffer[count:], d.unread)
 		count, d.unread = count+copied, d.unread[copied:]
 	}
-	if count > 0 {
+	if d.unreadSize.Add(int64(-count)); count > 0 {
 		return count, nil
 	}
 	return 0, err
@@ -136,6 +138,10 @@ func (d *descriptor) Write(data []byte) (int, error) {
 	d.unsent <- bytes.Clone(data)
 	return len(data), nil
 }
+
+func (d *descriptor) MeasureUnreadSize() int64 { return d.unreadSize.Load() }
+
+func (*descriptor) GrowReceiveBuffer() {}
 
 func (d *descriptor) GetInputAge() time.Duration {
 	return time.Since(time.Unix(0, d.receivedAt.Load()))

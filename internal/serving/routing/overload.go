@@ -1,0 +1,65 @@
+package routing
+
+import (
+	"bytes"
+	"errors"
+
+	"example.com/cascade/internal/model/errorcode"
+)
+
+// A request that exceeds its account's share is never repeated: that would add to the overload, and hide it from the caller.
+// The node refuses all later requests of the attempt. Those that are still unsent are excess too, and must not overtake a retry.
+
+// errOverloaded ends an attempt without a failure of the primary.
+var errOverloaded = errors.New("the account exceeds its share of the primary")
+
+// IsOverload reports whether the encoded reply has cause=overload.
+func IsOverload(reply []byte) bool {
+	const maxPrefixSize = 32
+	return len(reply) > 0 && reply[0] == '-' && errorcode.IsOverload(string(reply[1:min(len(reply), maxPrefixSize)]))
+}
+
+// GetOverloadReply returns the node's reply if the request IsSkipped because of an overload, and otherwise nil.
+func (r *Request) GetOverloadReply() []byte {
+	if !r.IsSkipped() {
+		return nil
+	}
+	return r.batch.firstSkipped.Load().overloadReply
+}
+
+// RefuseForOverload finishes the request with reply, which must be IsOverload, and skips the rest of its
+// batch. It leaves the completion to the caller. A write with an identity gets UNCERTAIN.
+func (r *Request) RefuseForOverload(reply []byte) {
+	if r.batch != nil {
+		r.batch.skipFrom(r.batchIndex, reply)
+	}
+	switch {
+	case r.IsWrite && r.MayHaveExecuted:
+		r.Abandon(errorcode.Uncertain, "its retry failed with "+getErrorMessage(reply))
+		return
+	case r.IsWrite && r.IsIdempotent:
+		reply = EncodeError(errorcode.QualifyForResend(getErrorMessage(reply)))
+	}
+	r.Reply, r.isFinished = reply, true
+	r.number.release()
+}
+
+// recordOverloadLocked follows a reply that IsOverload. After an earlier refusal for another cause,
+// the request is repeated behind that one.
+func (a *attempt) recordOverloadLocked(reply []byte) {
+	if a.stopCause == nil {
+		a.stopCause, a.overloadReply = errOverloaded, bytes.Clone(reply)
+	}
+}
+
+// refuseUnsentLocked ends an attempt that has an overloadReply, and returns the requests to complete.
+func (q *queue) refuseUnsentLocked() (finished []*Request) {
+	for _, request := range q.requests[q.attempt.sentCount:] {
+		if !request.isFinished && !request.isInternal {
+			if request.RefuseForOverload(q.attempt.overloadReply); !request.deferCompletionLocked() {
+				finished = append(finished, request)
+			}
+		}
+	}
+	return finished
+}

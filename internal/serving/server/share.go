@@ -1,0 +1,102 @@
+package server
+
+import (
+	"cmp"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/eventloop"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/serving/fairshare"
+)
+
+const (
+	// Windows follow the latency while another account has sent a request within windowSharingPeriod,
+	// and requests are late after fairshare.MaxSharedDelay while one has within delaySharingPeriod.
+	windowSharingPeriod = 10 * time.Second
+	delaySharingPeriod  = time.Second
+	// activityInterval is the resolution of both.
+	activityInterval = 50 * time.Millisecond
+)
+
+// share is one account's part of the node. Its connections queue only behind each other.
+type share struct {
+	scheduler *scheduler
+	// lane has the account's priority as its weight.
+	lane eventloop.Lane
+	// limiter is nil unless the account has a rate_limit.
+	limiter *rate.Limiter
+	shedder fairshare.Shedder
+	metrics shareMetrics
+
+	// local requests read no data, and data requests are the reads and writes other than payments.
+	local, data      *trafficClass
+	pipelinedPayment *trafficClass
+	// singlePayment is a payment that arrived alone. It takes microseconds of
+	// processor time, and is limited only for the disk's sake.
+	singlePayment *trafficClass
+	// diskTurn lets one connection at a time wait for the node's limit on disk reads, so that accounts alternate there.
+	diskTurn sync.Mutex
+
+	// activeAt is the uptime of a recent data request, and otherActiveAt that of another account's. Both are 0 before the first.
+	activeAt, otherActiveAt atomic.Int64
+	// refusingCount counts the connections that are being refused.
+	refusingCount atomic.Int64
+}
+
+type shareMetrics struct {
+	requests, lateRefusals, limitRefusals prometheus.Counter
+}
+
+func newShare(owner *scheduler, account config.Account, metrics shareMetrics) *share {
+	s := &share{scheduler: owner, lane: eventloop.Lane{Weight: cmp.Or(account.Priority, 1)}, metrics: metrics}
+	if account.RateLimit > 0 {
+		s.limiter = rate.NewLimiter(rate.Limit(account.RateLimit), account.RateLimit)
+	}
+	halfCount := max(1, runtime.GOMAXPROCS(0)/2)
+	s.local = (&trafficClass{maxLoopInputSize: 1 << 10}).startPool(1, maxWorkerCount)
+	s.data = (&trafficClass{share: s, maxPendingSize: maxPendingDataSize}).startPool(1, maxWorkerCount)
+	s.pipelinedPayment = (&trafficClass{share: s, maxLoopInputSize: 8 << 10, maxPendingSize: fairshare.MaxWindowSize}).startPool(halfCount, maxWorkerCount)
+	s.singlePayment = new(trafficClass).startPool(maxWorkerCount, maxWorkerCount)
+	return s
+}
+
+// recordActivity follows a data request at uptime now.
+func (s *share) recordActivity(now time.Duration) {
+	if activeAt := s.activeAt.Load(); activeAt != 0 && now-time.Duration(activeAt) < activityInterval {
+		return
+	}
+	s.activeAt.Store(max(1, int64(now)))
+	for _, other := range s.scheduler.shares {
+		if other != s {
+			other.otherActiveAt.Store(max(1, int64(now)))
+		}
+	}
+}
+
+// hasCompetitor reports whether another account has sent a request within period before this one's last.
+func (s *share) hasCompetitor(period time.Duration) bool {
+	otherActiveAt := s.otherActiveAt.Load()
+	return otherActiveAt != 0 && time.Duration(s.activeAt.Load()-otherActiveAt) < period
+}
+
+// getWindowSize returns the bytes that one class may have pending. A node that does not
+// execute holds as many as it can, so that they are ready when it has won an election.
+func (s *share) getWindowSize() int64 {
+	if !s.hasCompetitor(windowSharingPeriod) || !s.scheduler.isServing() {
+		return fairshare.MaxWindowSize
+	}
+	return int64(s.lane.Weight) * s.scheduler.window.GetSize()
+}
+
+func (s *share) getMaxDelay() time.Duration {
+	if s.hasCompetitor(delaySharingPeriod) {
+		return fairshare.MaxSharedDelay
+	}
+	return fairshare.MaxSoleDelay
+}
