@@ -33,7 +33,7 @@ func (h *Host) readLinearizably(ctx context.Context, read func(storage.Reader) e
 		return errOpening
 	}
 	// This call reads no channel, and returns once the voters have confirmed the epoch (C5).
-	if err := r.executor.ExecuteCall(ctx, command.NewSurveyCall(0)); err != nil {
+	if err := r.executor.ExecuteCall(ctx, command.NewBarrierCall()); err != nil {
 		return err
 	}
 	if commit := r.executor.Progress().Commit; !r.executor.WaitUntilApplied(ctx, commit) {
@@ -48,7 +48,7 @@ func (h *Host) serveChannels(request *http.Request) (state channel.State, err er
 		return state, jsonhttp.Errorf(http.StatusBadRequest, "parse parameter peer: %v", err)
 	}
 	err = h.readLinearizably(request.Context(), func(reader storage.Reader) (err error) {
-		state, err = command.ReadChannels(reader)
+		state, err = command.ReadChannels(reader, h.spec.Shard)
 		return err
 	})
 	state.Outbound = slices.DeleteFunc(state.Outbound, func(end channel.Outbound) bool { return end.Destination != peer })

@@ -47,7 +47,7 @@ func (r *ReplicaRuntime) getRetentionTime() time.Time {
 	}
 	var state channel.State
 	err := r.engine.View(func(reader storage.Reader) (err error) {
-		state, err = command.ReadChannels(reader)
+		state, err = command.ReadChannels(reader, r.host.spec.Shard)
 		return err
 	})
 	if age, isKnown := r.channels.MeasureDisagreement(state); err == nil && isKnown {

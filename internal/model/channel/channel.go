@@ -64,7 +64,7 @@ type Outbound struct {
 	// Rejections summarizes those up to Settled, and LastRefund is the number of the last one.
 	Rejections uint64 `json:"rejection_hash,string"`
 	LastRefund uint64 `json:"last_refund"`
-	// LastBlocked is the highest number whose refund or promised credit has been blocked.
+	// LastBlocked is the highest number whose refund or promised credit has been blocked, or whose refund another shard makes.
 	LastBlocked uint64 `json:"last_blocked,omitempty"`
 	// CreditedAt is a transaction of the destination that follows the settled credits.
 	CreditedAt gtid.GTID `json:"credited_at"`
@@ -100,6 +100,10 @@ type Inbound struct {
 	Confirmed uint64 `json:"confirmed"`
 	// ReplayEpoch is the destination's epoch at the last repair of this end.
 	ReplayEpoch gtid.Epoch `json:"replay_epoch,omitempty"`
+	// LastTaken is the highest number that a takeover has decided or adopted.
+	LastTaken uint64 `json:"last_taken,omitempty"`
+	// AgreedEpoch is an epoch of the destination in which the source has held the ends to agree. It is renewed after each recovery.
+	AgreedEpoch gtid.Epoch `json:"agreed_epoch,omitempty"`
 	// SourceEpoch is the highest that has delivered. Earlier ones no longer can.
 	SourceEpoch gtid.Epoch `json:"source_epoch"`
 	// Journal is the time in the key of the newest journal batch.
@@ -108,7 +112,8 @@ type Inbound struct {
 
 // Held describes the money of a shard that is in no balance and in no channel.
 type Held struct {
-	// HeldTotal is the sum of both kinds below.
+	// HeldTotal is the sum of both kinds below. After a split, one shard's total can have an amount
+	// that another shard pays out and subtracts from its own, so only the sum over all shards is meaningful.
 	HeldTotal uint64 `json:"held_total,string"`
 	// HeldLegCount counts the debits of requests with several legs that await promises, and the entries that a repair has displaced.
 	HeldLegCount int64 `json:"held_leg_count"`

@@ -23,7 +23,7 @@ const (
 
 // Entry is one step of the payment Key. With uvarint integers, and a size before each field of bytes:
 //
-//	entry: kind (1 byte), group, amount, key, from, to, currency, hold, memo, legs
+//	entry: kind (1 byte), origin's source and number (only with takeoverFlag), group, amount, key, from, to, currency, hold, memo, legs
 type Entry struct {
 	Kind Kind
 	// Group identifies the request if the payment is one of several legs, and is otherwise 0.
@@ -32,16 +32,34 @@ type Entry struct {
 	Key, From, To, Memo []byte
 	// Currency is empty if From is a plain balance. Hold is the hold_key of a CAPTURE.
 	Currency, Hold []byte
-	// Legs is set in a group's first promised credit to each destination. It has all its legs, in case the source loses them.
+	// Legs is set in a promised credit. It has all legs of the group, in case the source loses them.
 	Legs Entries
+	// Origin is zero unless the entry is a takeover.
+	Origin Origin
 }
+
+// Origin names the entry, in a channel to the same destination, that first carried a payment whose payer a split has moved since.
+type Origin struct {
+	Source int
+	Number uint64
+}
+
+// takeoverFlag is set in the encoded kind of a takeover.
+const takeoverFlag = 0x80
+
+// IsTakeover reports whether the entry asks for the outcome of its Origin, which the destination decides now unless it has.
+func (e *Entry) IsTakeover() bool { return e.Origin.Number != 0 }
 
 // ErrMalformed marks bytes that are no series of entries.
 var ErrMalformed = errors.New("decode channel entry: a field is truncated or out of range")
 
 // Append appends the encoding of e to buffer.
 func (e *Entry) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(e.Kind)), e.Group), uint64(e.Amount))
+	if buffer = append(buffer, byte(e.Kind)); e.IsTakeover() {
+		buffer[len(buffer)-1] |= takeoverFlag
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.Origin.Source)), e.Origin.Number)
+	}
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, e.Group), uint64(e.Amount))
 	for _, field := range [...][]byte{e.Key, e.From, e.To, e.Currency, e.Hold, e.Memo, e.Legs} {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 	}
@@ -50,15 +68,25 @@ func (e *Entry) Append(buffer []byte) []byte {
 
 // Decode sets e to the entry that starts encoded, to which it then refers. It returns that entry's size, or 0 if it is malformed.
 func (e *Entry) Decode(encoded []byte) (size int) {
-	if len(encoded) == 0 || Kind(encoded[0]) < KindCredit || Kind(encoded[0]) > KindPromisedCredit {
+	if len(encoded) == 0 {
 		return 0
 	}
-	group, groupSize := binary.Uvarint(encoded[1:])
-	amount, amountSize := binary.Uvarint(encoded[1+max(groupSize, 0):])
-	if groupSize <= 0 || amountSize <= 0 || amount == 0 || amount > math.MaxInt64 {
+	var source, amount uint64
+	integers := []*uint64{&source, &e.Origin.Number, &e.Group, &amount}
+	if e.Kind, e.Origin.Number, size = Kind(encoded[0]&^takeoverFlag), 0, 1; encoded[0]&takeoverFlag == 0 {
+		integers = integers[2:]
+	}
+	for _, integer := range integers {
+		value, valueSize := binary.Uvarint(encoded[size:])
+		if valueSize <= 0 {
+			return 0
+		}
+		*integer, size = value, size+valueSize
+	}
+	if e.Kind < KindCredit || e.Kind > KindPromisedCredit || amount == 0 || amount > math.MaxInt64 || source > math.MaxUint16 || e.IsTakeover() != (encoded[0]&takeoverFlag != 0) {
 		return 0
 	}
-	e.Kind, e.Group, e.Amount, size = Kind(encoded[0]), group, int64(amount), 1+groupSize+amountSize
+	e.Origin.Source, e.Amount = int(source), int64(amount)
 	for _, field := range [...]*[]byte{&e.Key, &e.From, &e.To, &e.Currency, &e.Hold, &e.Memo, (*[]byte)(&e.Legs)} {
 		length, lengthSize := binary.Uvarint(encoded[size:])
 		if size += lengthSize; lengthSize <= 0 || length > uint64(len(encoded)-size) {
@@ -69,9 +97,9 @@ func (e *Entry) Decode(encoded []byte) (size int) {
 	return size
 }
 
-// GetMovedAmount returns what the entry adds to Position.Total.
+// GetMovedAmount returns what the entry adds to Position.Total. The amount of a takeover is in the total of its Origin.
 func (e *Entry) GetMovedAmount() uint64 {
-	if e.Kind == KindPromise {
+	if e.Kind == KindPromise || e.IsTakeover() {
 		return 0
 	}
 	return uint64(e.Amount)
@@ -119,4 +147,4 @@ type Queued struct {
 }
 
 // GetKind returns the kind of the entry.
-func (q *Queued) GetKind() Kind { return Kind(q.Encoded[0]) }
+func (q *Queued) GetKind() Kind { return Kind(q.Encoded[0] &^ takeoverFlag) }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestEntryRoundTripsAndRefusesEveryTruncation(t *testing.T) {
-	entry := Entry{KindPromisedCredit, 1 << 40, 300, []byte("{a}p"), []byte("{a}x"), []byte("{b}y"), bytes.Repeat([]byte("m"), 200), []byte("EUR"), []byte("{a}h"), Entries("legs")}
+	entry := Entry{KindPromisedCredit, 1 << 40, 300, []byte("{a}p"), []byte("{a}x"), []byte("{b}y"), bytes.Repeat([]byte("m"), 200), []byte("EUR"), []byte("{a}h"), Entries("legs"), Origin{300, 1 << 33}}
 	encoded := entry.Append(nil)
 	var decoded Entry
 	if size := decoded.Decode(encoded); size != len(encoded) || !reflect.DeepEqual(decoded, entry) {
@@ -22,7 +22,7 @@ func TestEntryRoundTripsAndRefusesEveryTruncation(t *testing.T) {
 
 func TestHashCoversEverythingButTheMemo(t *testing.T) {
 	advance := func(entry Entry) Position { return Position{}.Advance(&entry, entry.Append(nil)) }
-	entry := Entry{KindCredit, 0, 5, []byte("p"), []byte("x"), []byte("y"), bytes.Repeat([]byte("m"), 200), []byte("EUR"), []byte("{a}h"), Entries("legs")}
+	entry := Entry{KindCredit, 0, 5, []byte("p"), []byte("x"), []byte("y"), bytes.Repeat([]byte("m"), 200), []byte("EUR"), []byte("{a}h"), Entries("legs"), Origin{}}
 	withoutMemo, otherPayee := entry, entry
 	withoutMemo.Memo, withoutMemo.Legs, otherPayee.To = nil, nil, []byte("z")
 	if !advance(entry).Matches(advance(withoutMemo)) || advance(entry).Matches(advance(otherPayee)) {

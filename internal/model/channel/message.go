@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // Header identifies a Delivery, and its Receipt repeats it.
@@ -32,6 +33,8 @@ type Delivery struct {
 	IsStopped bool
 	// DestinationEpoch is that of the last receipt that the source has settled.
 	DestinationEpoch gtid.Epoch
+	// CededSlots has those that splits have taken from the source. The new owner of such a payer asks for the decision, so the destination makes none.
+	CededSlots hashslot.Ranges `cbor:",omitempty"`
 	// Previous is the position before Entries.
 	Previous Position
 	Entries  Entries
@@ -52,13 +55,27 @@ type Receipt struct {
 	Rejected      Rejections
 	RejectionHash uint64
 	// Blocked lists, in ascending order, the accepted entries whose amounts their accounts cannot take yet.
-	Blocked []uint64
+	Blocked []BlockedEntry
+	// Splits holds the slots that the destination has given to each child, if a rejection has ReasonMoved.
+	Splits map[int]hashslot.Ranges `cbor:",omitempty"`
 	// CreditedAt follows every other credit up to Applied.
 	CreditedAt gtid.GTID
 }
 
+// BlockedEntry has the number and the Group of an entry.
+type BlockedEntry struct{ Number, Group uint64 }
+
+// IsBlocked reports whether Blocked lists the entry number.
+func (r *Receipt) IsBlocked(number uint64) bool {
+	_, isFound := slices.BinarySearchFunc(r.Blocked, number, func(entry BlockedEntry, number uint64) int { return cmp.Compare(entry.Number, number) })
+	return isFound
+}
+
 // Reason is the status of a declined payment, as package command numbers it. 0 stands for acceptance.
 type Reason uint8
+
+// ReasonMoved declines no payment. A split has moved the payer or the payee, so another entry carries it on.
+const ReasonMoved Reason = 0x80
 
 // Rejection is the destination's refusal of the entry Number.
 type Rejection struct {

@@ -3,7 +3,6 @@ package command
 import (
 	"cmp"
 
-	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -64,7 +63,7 @@ func IsSessionOnly(writes []writeset.Write) bool {
 		if isElement && len(write.Key) > 0 && (write.Key[0] == prefixLedgerClock || write.Key[0] == prefixBusyAccount) {
 			continue
 		}
-		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixGroupAge {
+		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixVoid {
 			return false
 		}
 	}
@@ -150,7 +149,7 @@ func (c *Changes) addStep(key, encoded []byte) error {
 		batch, _, err := decodeJournal(encoded)
 		number := batch.Previous.Number
 		for entry := range batch.Entries.List() {
-			if number++; entry.Kind != channel.KindPromise && batch.Rejected.FindReason(number) == 0 {
+			if number++; entry.GetMovedAmount() > 0 && batch.Rejected.FindReason(number) == 0 {
 				c.Payments = append(c.Payments, PaymentChange{entry.Key, entry.From, entry.To, entry.Memo, entry.Amount, "credited", "", entry.Hold, 0})
 			}
 		}

@@ -3,10 +3,11 @@ package command
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/commandspec"
-	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // The calls of a channel come from the node itself. No client can send them, and their result is no reply.
@@ -21,8 +22,15 @@ type ChannelResult struct {
 	Heads []channel.Outbound
 	// Entries is the result of a load.
 	Entries []channel.Queued
-	// Held is the result of a survey.
-	Held channel.Held
+	// Held is the result of a survey, and HasInherited says that entries await their takeovers.
+	Held         channel.Held
+	HasInherited bool
+	// CededSlots is that of the deliveries that follow Heads.
+	CededSlots hashslot.Ranges
+	// Moves lists the entries of a settlement whose outcomes are not those of their payments.
+	Moves []Move
+	// NeedsSurvey says that a settlement has opened its channel, held an entry, or learned of another shard.
+	NeedsSurvey bool
 	// NeedsMoreSteps says that the call has left work for a repetition.
 	NeedsMoreSteps bool
 	// Finished lists the groups that the call has ended.
@@ -36,6 +44,8 @@ type ChannelResult struct {
 type FinishedGroup struct {
 	Group   uint64
 	Outcome Outcome
+	// IsForeign says that Outcome is unknown, because a split has given the group to another shard.
+	IsForeign bool
 }
 
 // ErrChannelsUnsupported is the ChannelResult.Err of a shard below format version 5.
@@ -65,21 +75,35 @@ func newChannelCall(name string, flags commandspec.Flags, run func(e *execution,
 func (c *Call) GetChannelResult() *ChannelResult { return c.channelResult }
 
 // NewSurveyCall returns a call that reads the ends of the channels to all other shards.
-func NewSurveyCall(shardCount int) *Call {
+func NewSurveyCall() *Call {
 	return newChannelCall("cascade.survey", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) (err error) {
-		for destination := range shardCount {
-			if destination == e.primary.Shard {
-				continue
+		heads, err := listHeads(e.reader, prefixOutbound, decodeOutbound)
+		if err != nil {
+			return err
+		}
+		destinations := e.primary.listPeers()
+		for _, head := range heads { // The routes may not have them yet.
+			if !slices.Contains(destinations, head.Destination) {
+				destinations = append(destinations, head.Destination)
 			}
+		}
+		for _, destination := range destinations {
 			head, err := e.getOutbound(destination)
 			if err != nil {
 				return err
 			}
 			result.Heads = append(result.Heads, head.Outbound)
 		}
-		result.Held, err = readHeld(e.reader)
-		return err
+		inherited, inheritedErr := e.listInheritedHeads()
+		result.HasInherited, result.CededSlots = len(inherited) > 0, e.primary.getSplits().cededSlots
+		result.Held, err = readHeld(e.reader, e.shard)
+		return cmp.Or(inheritedErr, err)
 	})
+}
+
+// NewBarrierCall returns a call without an effect, which only a primary of format version 5 can commit.
+func NewBarrierCall() *Call {
+	return newChannelCall("cascade.barrier", flagsAlwaysAccepted, func(*execution, *ChannelResult) error { return nil })
 }
 
 // NewLoadCall returns a call that reads about maxSize bytes of the unsettled entries of the channel id after the number after.
@@ -91,23 +115,11 @@ func NewLoadCall(id channel.ID, after uint64, maxSize int) *Call {
 	})
 }
 
-// NewRetryCall returns a call that applies the blocked amounts that now fit, and sends the groups and displaced entries whose channels have opened.
+// NewRetryCall returns a call that applies the blocked amounts that now fit, and sends the groups, displaced entries and takeovers whose channels have opened.
 func NewRetryCall() *Call {
 	call := newChannelCall("cascade.retry", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
-		return cmp.Or(e.retryBlocked(), e.retryDisplaced(result), e.retryReleases(result))
+		return cmp.Or(e.retryBlocked(), e.takeOverEntries(result), e.retryDisplaced(result), e.retryReleases(result))
 	})
 	call.mayWriteAnyKey = true
 	return call
-}
-
-// getCreditToken returns a token that follows the settled credits of shard.
-func (e *execution) getCreditToken(shard int) (gtid.Token, error) {
-	if shard == e.primary.Shard {
-		return gtid.Token{Shard: shard, GTID: e.getLatestGTID()}, nil
-	}
-	head, err := e.getOutbound(shard)
-	if err != nil {
-		return gtid.Token{}, err
-	}
-	return gtid.Token{Shard: shard, GTID: head.CreditedAt}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"slices"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
@@ -17,7 +18,7 @@ import (
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
 //	               last refund, credit GTID, agreed epoch, journal time, displacement count, last blocked, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
-//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked
+//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked, last taken, agreed epoch
 
 const channelIDSize = 4
 
@@ -93,7 +94,8 @@ func readSentPosition(reader Reader, head *channel.Outbound) error {
 
 func (e *execution) putInbound(head *channel.Inbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Applied),
-		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch), head.LastBlocked)
+		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch), head.LastBlocked,
+		head.LastTaken, uint64(head.AgreedEpoch))
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixInbound, head.ID), value)
 }
 
@@ -102,7 +104,7 @@ func decodeInbound(id channel.ID, encoded []byte) (channel.Inbound, error) {
 	head := channel.Inbound{
 		ID: id, Applied: input.readPosition(), CreditedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRejection: input.readUvarint(),
 		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), Confirmed: input.readUvarint(),
-		ReplayEpoch: gtid.Epoch(input.readUvarint()), LastBlocked: input.readUvarint(),
+		ReplayEpoch: gtid.Epoch(input.readUvarint()), LastBlocked: input.readUvarint(), LastTaken: input.readUvarint(), AgreedEpoch: gtid.Epoch(input.readUvarint()),
 	}
 	return head, input.err
 }
@@ -127,12 +129,13 @@ func listHeads[Head any](reader Reader, prefix byte, decode func(channel.ID, []b
 	return heads, cmp.Or(err, decodeErr)
 }
 
-// ReadChannels returns the shard's ends of its channels. reader must show one state throughout.
+// ReadChannels returns the ends of the channels of shard, without those that it has inherited in a split. reader must show one state throughout.
 // The stored Stop does not reflect a recovery of this shard: see channel.Outbound.IsConfirmedIn.
-func ReadChannels(reader Reader) (state channel.State, err error) {
+func ReadChannels(reader Reader, shard int) (state channel.State, err error) {
 	if state.Outbound, err = listHeads(reader, prefixOutbound, decodeOutbound); err != nil {
 		return state, err
 	}
+	state.Outbound = slices.DeleteFunc(state.Outbound, func(end channel.Outbound) bool { return end.Source != shard })
 	for index := range state.Outbound {
 		if err := readSentPosition(reader, &state.Outbound[index]); err != nil {
 			return state, err
@@ -141,7 +144,8 @@ func ReadChannels(reader Reader) (state channel.State, err error) {
 	if state.Inbound, err = listHeads(reader, prefixInbound, decodeInbound); err != nil {
 		return state, err
 	}
-	if state.Held, err = readHeld(reader); err == nil && state.BlockedCount > 0 {
+	state.Inbound = slices.DeleteFunc(state.Inbound, func(end channel.Inbound) bool { return end.Destination != shard })
+	if state.Held, err = readHeld(reader, shard); err == nil && state.BlockedCount > 0 {
 		state.Blocked, err = listBlocked(reader)
 	}
 	return state, err
@@ -149,7 +153,7 @@ func ReadChannels(reader Reader) (state channel.State, err error) {
 
 // runChannels handles CASCADE.CHANNELS.
 func runChannels(e *execution, _ *Call) error {
-	state, err := ReadChannels(e.reader)
+	state, err := ReadChannels(e.reader, e.shard)
 	if err != nil {
 		return err
 	}

@@ -20,20 +20,23 @@ const (
 	prefixSessionReply byte = 0x11
 	prefixFence        byte = 0x12
 
-	prefixOutbound     byte = 0x13
-	prefixInbound      byte = 0x14
-	prefixChunk        byte = 0x15
-	prefixRejection    byte = 0x16
-	prefixHeld         byte = 0x17
-	prefixBlocked      byte = 0x18
-	prefixGroup        byte = 0x19
-	prefixLeg          byte = 0x1a
-	prefixWaitingGroup byte = 0x1b
-	prefixDisplaced    byte = 0x1c
-	prefixMoved        byte = 0x1d
-	prefixBlockedRoute byte = 0x1e
-	prefixBlockedLeg   byte = 0x1f
-	prefixGroupAge     byte = 0x20
+	prefixOutbound      byte = 0x13
+	prefixInbound       byte = 0x14
+	prefixChunk         byte = 0x15
+	prefixRejection     byte = 0x16
+	prefixHeld          byte = 0x17
+	prefixBlocked       byte = 0x18
+	prefixGroup         byte = 0x19
+	prefixLeg           byte = 0x1a
+	prefixWaitingGroup  byte = 0x1b
+	prefixDisplaced     byte = 0x1c
+	prefixMoved         byte = 0x1d
+	prefixBlockedRoute  byte = 0x1e
+	prefixBlockedLeg    byte = 0x1f
+	prefixGroupAge      byte = 0x20
+	prefixBlockedCredit byte = 0x21
+	prefixTaken         byte = 0x22
+	prefixVoid          byte = 0x23
 
 	prefixLedgerClock byte = 0x30
 	prefixHoldBucket  byte = 0x31

@@ -3,6 +3,7 @@ package command
 import (
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/commandspec"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // A payment to another slot of this shard is one transaction, like any other. One to
@@ -45,9 +46,9 @@ func (c *Call) newEntry(kind channel.Kind, payer balance) channel.Entry {
 	return entry
 }
 
-// sendPayment debits a new payment whose to_key is on the shard destination.
-func (e *execution) sendPayment(call *Call, key paymentKeyState, destination int) error {
-	head, err := e.getOpenChannel(destination)
+// sendPayment debits a new payment whose to_key is on another shard.
+func (e *execution) sendPayment(call *Call, key paymentKeyState) error {
+	head, err := e.getOpenChannel(call.transfer.toSlot)
 	if err != nil {
 		return err
 	}
@@ -80,9 +81,10 @@ func (e *execution) writeDuplicate(call *Call, key paymentKeyState) (err error) 
 		return nil
 	}
 	ticket := e.newTicket(key.route, key.paidAt)
-	ticket.Destination, ticket.isDuplicate, ticket.IsDecided = e.primary.GetSlotOwner(call.transfer.toSlot), true, !key.isPending
-	if ticket.Outcome.CreditToken = ticket.token; ticket.IsDecided && key.route.number != 0 {
-		ticket.Outcome.CreditToken, err = e.getCreditToken(ticket.Destination)
+	if ticket.isDuplicate, ticket.IsDecided = true, !key.isPending; key.route.number == 0 {
+		ticket.Outcome.CreditToken = gtid.Token{Shard: e.primary.findWriter(key.paidAt), GTID: ticket.token.GTID}
+	} else if ticket.IsDecided {
+		ticket.Outcome.CreditToken, err = e.findCreditToken(key, call.transfer.toSlot)
 	}
 	// The outcome of a group has the reply of its ATOMIC, and not that of one leg.
 	e.writeTicket(ticket)

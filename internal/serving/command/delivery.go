@@ -1,11 +1,14 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // The destination decides each entry once, in order, and keeps its rejections, because a source may ask again.
@@ -34,8 +37,14 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		}
 		// A delivery that was meant for a lost history of this shard may have been decided there, and settled.
 		if !isFenced && delivery.DestinationEpoch <= e.gtid.Epoch && !e.getHistory().HasRecoveryAfter(delivery.DestinationEpoch) {
-			if err := e.applyEntries(&head, channel.Batch{Previous: delivery.Previous, Entries: delivery.Entries}, false); err != nil {
+			decide := func(number uint64, entry *channel.Entry) (channel.Reason, error) {
+				return e.decideEntry(&head, number, entry, delivery.CededSlots)
+			}
+			if err := e.applyEntries(&head, channel.Batch{Previous: delivery.Previous, Entries: delivery.Entries}, decide); err != nil {
 				return err
+			}
+			if !delivery.IsStopped && e.getHistory().HasRecoveryAfter(head.AgreedEpoch) {
+				head.AgreedEpoch = e.gtid.Epoch
 			}
 		}
 		if head.Applied != stored.Applied {
@@ -50,7 +59,9 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 	})
 	size := 0
 	for entry, encoded := range delivery.Entries.List() {
-		call.keys, size = append(call.keys, entry.To), size+len(encoded)
+		if call.keys, size = append(call.keys, entry.To), size+len(encoded); entry.IsTakeover() && entry.Origin.Source >= delivery.Source {
+			return nil, channel.ErrMalformed
+		}
 	}
 	if size != len(delivery.Entries) || len(call.keys) > channel.MaxDeliveryCount {
 		return nil, channel.ErrMalformed
@@ -69,28 +80,19 @@ func (c *Call) GetReceipt(header channel.Header, err error) channel.Receipt {
 	return c.channelResult.Receipt
 }
 
-// applyEntries decides the entries of batch that continue head.Applied. If isReplay, they get the batch's outcomes.
-func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isReplay bool) (err error) {
+// applyEntries applies the entries of batch that continue head.Applied, each with the outcome that decide returns.
+func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, decide func(number uint64, entry *channel.Entry) (channel.Reason, error)) (err error) {
 	if batch = batch.SkipTo(head.Applied.Number); !batch.Previous.Matches(head.Applied) {
 		return nil
 	}
-	decided := channel.Batch{Previous: head.Applied, Entries: batch.Entries[:0]}
+	decided, cededSlots := channel.Batch{Previous: head.Applied, Entries: batch.Entries[:0]}, e.primary.getSplits().cededSlots
 	for entry, encoded := range batch.Entries.List() {
-		if e.primary.GetKeyOwner(entry.To) != e.primary.Shard {
+		if slot := hashslot.Compute(entry.To); e.primary.GetSlotOwner(slot) != e.primary.Shard && !cededSlots.Contains(slot) {
 			break // Its absence here would say nothing about the account.
 		}
 		head.Applied = head.Applied.Advance(entry, encoded)
-		rejection := channel.Rejection{Number: head.Applied.Number, Reason: batch.Rejected.FindReason(head.Applied.Number)}
-		switch {
-		case !isReplay && entry.Kind != channel.KindPromisedCredit:
-			rejection.Reason, err = e.decideEntry(entry)
-		case rejection.Reason == 0 && entry.Kind != channel.KindPromise:
-			route := paymentRoute{head.ID, rejection.Number}
-			if err = e.forcePayment(route, entry, sideCredit); e.lastBlocked == route {
-				head.LastBlocked = route.number
-			}
-		}
-		if err != nil {
+		rejection := channel.Rejection{Number: head.Applied.Number}
+		if rejection.Reason, err = decide(rejection.Number, entry); err != nil {
 			return err
 		}
 		if decided.Entries = batch.Entries[:len(decided.Entries)+len(encoded)]; rejection.Reason == 0 {
@@ -107,26 +109,62 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, isR
 	return nil
 }
 
-// decideEntry credits or promises entry, or returns the reason not to.
-func (e *execution) decideEntry(entry *channel.Entry) (channel.Reason, error) {
-	payee, status, err := e.checkCredit(entry.To, entry.Currency, entry.Amount)
-	if errors.Is(err, storage.ErrHashCollisions) { // No such account can exist, and one payment must not block the channel.
-		return channel.Reason(paymentUnknownTo), nil
+// decideEntry credits or promises the entry number, or returns the reason not to. cededSlots is that of its delivery.
+func (e *execution) decideEntry(head *channel.Inbound, number uint64, entry *channel.Entry, cededSlots hashslot.Ranges) (channel.Reason, error) {
+	if len(cededSlots) > 0 && cededSlots.Contains(hashslot.Compute(entry.From)) {
+		return channel.ReasonMoved, nil
 	}
-	if err == nil && status == paymentOK && entry.Kind == channel.KindCredit {
+	if entry.IsTakeover() {
+		reason, err := e.decideTakeover(entry)
+		return reason, cmp.Or(err, e.applyTakeover(head, paymentRoute{head.ID, number}, entry, reason))
+	}
+	if _, isTaken, err := e.readTakeoverMark(head, number); isTaken || err != nil || e.primary.isForeign(entry.To) {
+		return channel.ReasonMoved, err
+	}
+	if entry.Kind == channel.KindPromisedCredit {
+		return 0, e.forceCredit(head, number, entry)
+	}
+	payee, reason, err := e.checkPayee(entry)
+	if err == nil && reason == 0 && entry.Kind == channel.KindCredit {
 		err = e.postAmount(payee, entry, sideCredit)
 	}
-	return channel.Reason(status), err
+	return reason, err
+}
+
+// checkPayee returns the balance of the payee of entry, and the reason for which it cannot take the amount.
+func (e *execution) checkPayee(entry *channel.Entry) (balance, channel.Reason, error) {
+	payee, status, err := e.checkCredit(entry.To, entry.Currency, entry.Amount)
+	if errors.Is(err, storage.ErrHashCollisions) { // No such account can exist, and one payment must not block the channel.
+		return payee, channel.Reason(paymentUnknownTo), nil
+	}
+	return payee, channel.Reason(status), err
+}
+
+// forceCredit credits the entry number, which cannot be rejected.
+func (e *execution) forceCredit(head *channel.Inbound, number uint64, entry *channel.Entry) error {
+	route := paymentRoute{head.ID, number}
+	err := e.forcePayment(route, entry, sideCredit)
+	if e.lastBlocked == route {
+		e.putBlockedCredit(head, number, route, entry.Group)
+	}
+	return err
 }
 
 func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (receipt channel.Receipt, err error) {
-	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, CreditedAt: e.getLatestGTID()}
+	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections}
 	if head.LastRejection > header.Settled {
 		receipt.Rejected, err = readRejections(e.reader, head.ID, header.Settled, head.LastRejection)
 	}
-	if head.LastBlocked != 0 && err == nil {
-		receipt.Blocked, _, err = e.listNumbers(prefixBlockedRoute, head.ID, head.LastBlocked)
+	if slices.ContainsFunc(receipt.Rejected, func(rejection channel.Rejection) bool { return rejection.Reason == channel.ReasonMoved }) {
+		receipt.Splits = map[int]hashslot.Ranges{}
+		for _, fork := range e.primary.getSplits().ownership.ListForks() {
+			receipt.Splits[fork.Child] = fork.Slots
+		}
 	}
+	if head.LastBlocked != 0 && err == nil {
+		receipt.Blocked, err = e.listBlockedCredits(head)
+	}
+	receipt.CreditedAt = e.getLatestGTID()
 	return receipt, err
 }
 

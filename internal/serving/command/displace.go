@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // A forced failover can commit a deposed primary's last frames, whose entries never left the shard, while
@@ -70,7 +71,6 @@ func (e *execution) displaceEntries(end *outboundEnd, kept uint64) error {
 		return end.Sent.Size-index.end.Size < maxSettledSize
 	})
 	end.DisplacementCount++
-	var held channel.Held
 	for index := 0; index < len(chunks) && err == nil && e.reservedSize < maxSettledSize; index++ {
 		var batch channel.Batch
 		if batch, end.Journal, err = readJournalBatch(e.reader, reservedOutbound, end.ID, chunks[index].end.Number, chunks[index].timeMs); err != nil {
@@ -79,19 +79,33 @@ func (e *execution) displaceEntries(end *outboundEnd, kept uint64) error {
 		e.transaction.DeleteElement(appendNumberedKey(nil, prefixChunk, end.ID, chunks[index].end.Number))
 		end.Sent, e.reservedSize = batch.Previous, e.reservedSize+len(batch.Entries)
 		route := paymentRoute{end.ID, batch.Previous.Number}
-		for entry, encoded := range batch.Entries.List() {
+		for entry := range batch.Entries.List() {
 			if route.number++; route.number <= kept {
 				e.appendEntry(end, entry)
 				continue
 			}
-			if e.putElement(newDisplacedKey(entry), append(appendRoute(nil, route), encoded...)); entry.Group == 0 {
-				e.putMovedRoute(entry.Key, paymentRoute{ID: end.ID})
+			isVoid, voidErr := e.takeVoid(route, entry)
+			if err = cmp.Or(err, voidErr, e.addHeldTotal(entry.GetMovedAmount())); !isVoid {
+				err = cmp.Or(err, e.putDisplaced(route, entry))
 			}
-			held.HeldTotal, held.HeldLegCount = held.HeldTotal+entry.GetMovedAmount(), held.HeldLegCount+1
 		}
 	}
-	_, heldErr := e.addHeld(held)
-	return cmp.Or(err, heldErr)
+	return err
+}
+
+// putDisplaced keeps entry, which has left route, and whose moved amount is held.
+func (e *execution) putDisplaced(route paymentRoute, entry *channel.Entry) error {
+	if e.putElement(newDisplacedKey(entry), entry.Append(appendRoute(nil, route))); entry.Group == 0 {
+		e.putMovedRoute(entry.Key, paymentRoute{ID: route.ID})
+	}
+	_, err := e.addHeld(channel.Held{HeldLegCount: 1})
+	return err
+}
+
+func (e *execution) deleteDisplaced(displaced displacedEntry) error {
+	e.transaction.DeleteElement(displaced.elementKey)
+	_, err := e.addHeld(channel.Held{HeldLegCount: -1})
+	return err
 }
 
 // findDisplaced looks for a displaced entry that is equal to entry.
@@ -109,24 +123,10 @@ func hasSameTerms(a, b *channel.Entry) bool {
 	return a.Amount == b.Amount && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.From, b.From) && bytes.Equal(a.To, b.To)
 }
 
-// placeDisplaced ends the displacement of an entry, whose amount now takes route.
-func (e *execution) placeDisplaced(displaced displacedEntry, route paymentRoute) error {
-	e.transaction.DeleteElement(displaced.elementKey)
-	if _, err := e.addHeld(channel.Held{HeldTotal: -displaced.GetMovedAmount(), HeldLegCount: -1}); err != nil {
-		return err
-	}
-	progress, found, err := e.readGroup(displaced.Group)
-	awaited := progress.promises
-	if displaced.Kind == channel.KindPromisedCredit {
-		awaited = progress.credits
-	}
-	if index := slices.Index(awaited, displaced.route); found && index >= 0 {
-		awaited[index] = route
-		e.putGroup(displaced.Group, progress)
-	} else if displaced.Group == 0 {
-		e.putMovedRoute(displaced.Key, route)
-	}
-	return err
+// placeDisplaced ends the displacement of an entry, whose amount the entry restored now carries at route.
+func (e *execution) placeDisplaced(displaced displacedEntry, route paymentRoute, restored *channel.Entry) error {
+	displaced.Origin = restored.Origin
+	return cmp.Or(e.deleteDisplaced(displaced), e.replaceRoute(displaced.route, route, &displaced.Entry))
 }
 
 // adoptDebit gives route to the debit of entry's payment, if this history has made one that has not left the shard.
@@ -134,7 +134,7 @@ func (e *execution) adoptDebit(route paymentRoute, entry *channel.Entry) (isAdop
 	lone := *entry
 	lone.Kind, lone.Group = channel.KindCredit, 0
 	if displaced, found, err := e.findDisplaced(&lone); found || err != nil {
-		return found, cmp.Or(err, e.placeDisplaced(displaced, route))
+		return found, cmp.Or(err, e.placeDisplaced(displaced, route, entry))
 	}
 	value, err := e.readValue(entry.Key)
 	if err != nil || value.kind != kindPayment {
@@ -158,28 +158,44 @@ func (e *execution) adoptDebit(route paymentRoute, entry *channel.Entry) (isAdop
 func (e *execution) retryDisplaced(result *ChannelResult) error {
 	keys, values, err := e.listNextElements(prefixDisplaced, &e.primary.displacedCursor)
 	for index := 0; index < len(keys) && err == nil && e.reservedSize < maxSettledSize; index++ {
-		displaced, decodeErr := decodeDisplaced(keys[index], values[index])
-		end, endErr := e.getOutbound(displaced.route.Destination)
-		if err = cmp.Or(decodeErr, endErr); err != nil || end.Stop != "" {
-			continue
+		var displaced displacedEntry
+		if displaced, err = decodeDisplaced(keys[index], values[index]); err == nil {
+			err = e.resendDisplaced(displaced, result)
 		}
-		if displaced.Kind == channel.KindCredit {
-			displaced.Memo, err = readMemo(e.reader, displaced.Key)
-		}
-		e.reservedSize, result.NeedsMoreSteps = e.reservedSize+len(values[index]), true
-		err = cmp.Or(err, e.placeDisplaced(displaced, e.appendEntry(end, &displaced.Entry)))
 	}
 	return err
+}
+
+func (e *execution) resendDisplaced(displaced displacedEntry, result *ChannelResult) error {
+	// A restore of its former channel may still look for it.
+	end, err := e.getOutbound(displaced.route.Destination)
+	if err != nil || e.getHistory().HasRecoveryAfter(end.AgreedEpoch) {
+		return err
+	}
+	if e.primary.isForeign(displaced.From) {
+		result.NeedsMoreSteps = true
+		return cmp.Or(e.deleteDisplaced(displaced), e.dropGroup(displaced.Group, result))
+	}
+	var refusal *ChannelError
+	if !displaced.IsTakeover() {
+		end, refusal, err = e.getPayeeChannel(hashslot.Compute(displaced.To))
+	}
+	if err != nil || refusal != nil || end.Stop != "" {
+		return err
+	}
+	result.NeedsMoreSteps = true
+	_, err = e.resendEntry(displaced.route, &displaced.Entry, end)
+	return cmp.Or(err, e.deleteDisplaced(displaced))
 }
 
 // checkDeclineIsFinal returns a *ChannelError while a channel of call is stopped. A forced failover may have kept
 // a deposed primary's decline, which no client saw, of a payment that its successor made. A restore overrides that.
 func (e *execution) checkDeclineIsFinal(call *Call) (err error) {
 	call.VisitPayeeSlots(func(slot int) {
-		if destination := e.primary.GetSlotOwner(slot); destination != e.primary.Shard && err == nil {
-			var end *outboundEnd
-			if end, err = e.getOutbound(destination); err == nil && end.Stop != "" {
-				err = &ChannelError{ID: end.ID, Stop: end.Stop}
+		if e.primary.GetSlotOwner(slot) != e.primary.Shard && err == nil {
+			var refusal *ChannelError
+			if _, refusal, err = e.getPayeeChannel(slot); refusal != nil {
+				err = refusal
 			}
 		}
 	})

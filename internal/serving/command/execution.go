@@ -13,6 +13,7 @@ import (
 type execution struct {
 	reader Reader
 	reply  *resp.Writer
+	shard  int
 
 	// These three are set only on a primary.
 	transaction Transaction

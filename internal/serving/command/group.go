@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // A group is the debited legs of one ATOMIC, named by a hash of its GTID. It asks each destination for a promise.
@@ -17,7 +18,7 @@ import (
 // promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
 //
 //	progress: prefixGroup, group (8 bytes) -> is released, sequence of the debits, index and status of the first refused leg, then three lists of uvarints:
-//	          awaited promises and awaited credits (source, destination, number), credit tokens
+//	          awaited promises and awaited credits (source, destination, number, hash of payment_key), credit tokens (slot, shard, GTID)
 //	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
 //	age:      prefixGroupAge, sequence of the debits (8 bytes), group (8 bytes) -> nothing; it holds back expiry
 //	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel delays the refund or release
@@ -26,8 +27,18 @@ type groupProgress struct {
 	isReleased        bool
 	debitedAt         uint64
 	refusal           legRefusal
-	promises, credits []paymentRoute
-	creditTokens      []gtid.Token
+	promises, credits []awaitedEntry
+	creditTokens      []SlotToken
+}
+
+// awaitedEntry is an unsettled entry of a group.
+type awaitedEntry struct {
+	paymentRoute
+	keyHash uint64
+}
+
+func newAwaitedEntry(route paymentRoute, entry *channel.Entry) awaitedEntry {
+	return awaitedEntry{route, xxh3.Hash(entry.Key)}
 }
 
 // computeGroupID returns an id that is not 0. A sequence alone would be used again after a forced failover.
@@ -47,19 +58,22 @@ func (e *execution) putGroup(group uint64, progress groupProgress) {
 		value[0] = 1
 	}
 	value = appendUvarints(value, progress.debitedAt, uint64(progress.refusal.index), uint64(progress.refusal.status))
-	for _, routes := range [][]paymentRoute{progress.promises, progress.credits} {
+	for _, routes := range [][]awaitedEntry{progress.promises, progress.credits} {
 		value = appendUvarints(value, uint64(len(routes)))
 		for _, route := range routes {
-			value = appendRoute(value, route)
+			value = appendUvarints(appendRoute(value, route.paymentRoute), route.keyHash)
 		}
 	}
 	for _, token := range progress.creditTokens {
-		value = appendGTID(appendUvarints(value, uint64(token.Shard)), token.GTID)
+		value = appendGTID(appendUvarints(value, uint64(token.Slot), uint64(token.Token.Shard)), token.Token.GTID)
 	}
 	e.putElement(newGroupKey(prefixGroup, group), value)
 }
 
 func (e *execution) readGroup(group uint64) (progress groupProgress, found bool, err error) {
+	if group == 0 {
+		return progress, false, nil
+	}
 	encoded, found, err := e.reader.GetElement(newGroupKey(prefixGroup, group), nil)
 	if err != nil || !found {
 		return progress, false, err
@@ -67,13 +81,13 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 	input := decoder{remaining: encoded}
 	progress.isReleased, progress.debitedAt = input.readUvarint() == 1, input.readUvarint()
 	progress.refusal = legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
-	for _, routes := range []*[]paymentRoute{&progress.promises, &progress.credits} {
+	for _, routes := range []*[]awaitedEntry{&progress.promises, &progress.credits} {
 		for count := input.readUvarint(); count > 0 && input.err == nil; count-- {
-			*routes = append(*routes, input.readRoute())
+			*routes = append(*routes, awaitedEntry{input.readRoute(), input.readUvarint()})
 		}
 	}
 	for len(input.remaining) > 0 {
-		progress.creditTokens = append(progress.creditTokens, gtid.Token{Shard: int(input.readUvarint()), GTID: input.readGTID()})
+		progress.creditTokens = append(progress.creditTokens, SlotToken{int(input.readUvarint()), gtid.Token{Shard: int(input.readUvarint()), GTID: input.readGTID()}})
 	}
 	return progress, true, input.err
 }
@@ -89,7 +103,7 @@ func (e *execution) startGroup(collector *legCollector, refusal legRefusal) erro
 			}
 			collector.amountByPayee[string(leg.To)] += leg.Amount
 			leg.Kind, leg.Amount, leg.Memo = channel.KindPromise, collector.amountByPayee[string(leg.To)], nil
-			progress.promises = append(progress.promises, e.appendEntry(head, &leg))
+			progress.promises = append(progress.promises, newAwaitedEntry(e.appendEntry(head, &leg), &leg))
 		}
 	}
 	return e.holdLegs(collector.route.number, collector.legs, progress)
@@ -148,9 +162,9 @@ func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status p
 	awaited := &progress.promises
 	if entry.Kind == channel.KindPromisedCredit {
 		awaited = &progress.credits
-		progress.setCreditToken(gtid.Token{Shard: route.Destination, GTID: creditedAt})
+		progress.setCreditToken(entry, gtid.Token{Shard: route.Destination, GTID: creditedAt})
 	}
-	index := slices.Index(*awaited, route)
+	index := slices.Index(*awaited, newAwaitedEntry(route, entry))
 	if err != nil || index < 0 {
 		return err
 	}
@@ -174,13 +188,12 @@ func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status p
 	return err
 }
 
-func (p *groupProgress) setCreditToken(token gtid.Token) {
-	p.creditTokens = append(slices.DeleteFunc(p.creditTokens, func(other gtid.Token) bool { return other.Shard == token.Shard }), token)
+func (p *groupProgress) setCreditToken(leg *channel.Entry, token gtid.Token) {
+	p.creditTokens = addSlotToken(p.creditTokens, SlotToken{hashslot.Compute(leg.To), token})
 }
 
-func (e *execution) getGroupRoute(group uint64) paymentRoute {
-	return paymentRoute{channel.ID{Source: e.primary.Shard, Destination: e.primary.Shard}, group}
-}
+// newGroupRoute names no shard, because a split can give the group to another.
+func newGroupRoute(group uint64) paymentRoute { return paymentRoute{number: group} }
 
 func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProgress, result *ChannelResult) (err error) {
 	refusal := progress.refusal
@@ -190,19 +203,23 @@ func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProg
 		if legs[index].getIndex() == refusal.index {
 			status, outcome.RejectedKey = refusal.status, legs[index].Key
 		}
-		err = e.refundPayment(e.getGroupRoute(group), &legs[index].Entry, status)
+		err = e.refundPayment(newGroupRoute(group), &legs[index].Entry, status)
 	}
 	return cmp.Or(err, e.deleteLegs(legs), e.finishGroup(group, progress, outcome, result))
 }
 
-// finishGroup reports no outcome while an amount of the group is blocked.
-func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Outcome, result *ChannelResult) error {
+func (e *execution) deleteGroup(group uint64, progress groupProgress) {
 	e.hasWritten = true
 	e.transaction.DeleteElement(newGroupKey(prefixGroup, group))
 	e.transaction.DeleteElement(newGroupAgeKey(group, progress.debitedAt))
-	blockedCount, err := e.countBlocked(e.getGroupRoute(group))
+}
+
+// finishGroup reports no outcome while an amount of the group is blocked.
+func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Outcome, result *ChannelResult) error {
+	e.deleteGroup(group, progress)
+	blockedCount, err := e.countBlocked(newGroupRoute(group))
 	if blockedCount == 0 {
-		result.Finished = append(result.Finished, FinishedGroup{group, outcome})
+		result.Finished = append(result.Finished, FinishedGroup{Group: group, Outcome: outcome})
 	}
 	return err
 }
@@ -212,10 +229,14 @@ func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Ou
 func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
 	if len(progress.promises) == 0 && !progress.isReleased {
 		legs, err := e.listLegs(group)
+		if len(legs) > 0 && e.primary.isForeign(legs[0].From) {
+			return false, cmp.Or(err, e.dropGroup(group, result))
+		}
 		heads := make([]*outboundEnd, len(legs))
 		for index := 0; index < len(legs) && err == nil; index++ {
-			if destination := e.primary.GetKeyOwner(legs[index].To); destination != e.primary.Shard {
-				if heads[index], err = e.getOutbound(destination); err == nil && heads[index].Stop != "" {
+			if slot := hashslot.Compute(legs[index].To); e.primary.GetSlotOwner(slot) != e.primary.Shard {
+				var refusal *ChannelError
+				if heads[index], refusal, err = e.getPayeeChannel(slot); refusal != nil {
 					return true, nil
 				}
 			}
@@ -232,7 +253,7 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 	}
 	if progress.isReleased && len(progress.credits) == 0 {
 		for index, token := range progress.creditTokens { // A leg that was blocked has been credited after its token.
-			if progress.creditTokens[index], err = e.getCreditToken(token.Shard); err != nil {
+			if progress.creditTokens[index].Token, err = e.getCreditToken(token.Token.Shard); err != nil {
 				return false, err
 			}
 		}
@@ -250,13 +271,11 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 	}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		if leg := &legs[index].Entry; heads[index] != nil {
-			if !slices.Contains(heads[:index], heads[index]) {
-				leg.Legs, e.reservedSize = encodedLegs, e.reservedSize+len(encodedLegs)
-			}
-			progress.credits = append(progress.credits, e.appendEntry(heads[index], leg))
+			leg.Legs, e.reservedSize = encodedLegs, e.reservedSize+len(encodedLegs)
+			progress.credits = append(progress.credits, newAwaitedEntry(e.appendEntry(heads[index], leg), leg))
 		} else {
-			progress.setCreditToken(gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
-			err = cmp.Or(e.forcePayment(e.getGroupRoute(group), leg, sideCredit), e.putStep(reservedCredit, e.getGroupRoute(group), leg, paymentOK))
+			progress.setCreditToken(leg, gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
+			err = cmp.Or(e.forcePayment(newGroupRoute(group), leg, sideCredit), e.putStep(reservedCredit, newGroupRoute(group), leg, paymentOK))
 		}
 	}
 	progress.isReleased = true
@@ -289,7 +308,7 @@ func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHel
 	}
 	progress, _, err := e.readGroup(entry.Group)
 	// Every destination had promised, whatever one that has lost its promise answers now.
-	progress.credits, progress.promises, progress.refusal = append(progress.credits, route), nil, legRefusal{}
+	progress.credits, progress.promises, progress.refusal = append(progress.credits, newAwaitedEntry(route, entry)), nil, legRefusal{}
 	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
 	e.putGroup(entry.Group, progress)
 	return true, cmp.Or(err, e.deleteLegs(legs[index:index+1]))

@@ -12,29 +12,41 @@ import (
 // holds something else, or the balance would overflow, the amount is blocked, and tried again until it fits.
 // Its payment is pending meanwhile. Receipts list the destination's blocked credits, so that the source knows.
 //
-//	totals:  prefixHeld -> the fields of channel.Held (uvarints)
+//	totals:  prefixHeld -> the fields of channel.Held, and the shard of HeldTotal (uvarints)
 //	blocked: prefixBlocked, sequence (8 bytes), index (4 bytes) -> postingSide (1 byte), route, channel.Entry
 //	count:   prefixBlockedRoute, channel, number (8 bytes) -> the blocked amounts of that route (uvarint)
-//	remote:  prefixBlockedLeg, channel, number (8 bytes) -> the group of a leg that its destination has blocked (uvarint)
+//	credit:  prefixBlockedCredit, channel, number (8 bytes) -> on the destination, the entry's group (uvarint) and the route of its amount
+//	remote:  prefixBlockedLeg, channel, number (8 bytes) -> on the source, the group of an entry that its destination has blocked (uvarint)
 
 var heldKey = []byte{prefixHeld}
 
-func readHeld(reader Reader) (channel.Held, error) {
+// readHeld leaves the HeldTotal from before a fork with the source.
+func readHeld(reader Reader, shard int) (channel.Held, error) {
 	encoded, found, err := reader.GetElement(heldKey, nil)
 	if err != nil || !found {
 		return channel.Held{}, err
 	}
 	input := decoder{remaining: encoded}
 	held := channel.Held{HeldTotal: input.readUvarint(), HeldLegCount: int64(input.readUvarint()), BlockedCount: int64(input.readUvarint())}
+	if input.readUvarint() != uint64(shard) {
+		held.HeldTotal = 0
+	}
 	return held, input.err
 }
 
 // addHeld adds each field of change, and returns the sums.
 func (e *execution) addHeld(change channel.Held) (channel.Held, error) {
-	held, err := readHeld(e.reader)
+	held, err := readHeld(e.reader, e.shard)
 	held = channel.Held{HeldTotal: held.HeldTotal + change.HeldTotal, HeldLegCount: held.HeldLegCount + change.HeldLegCount, BlockedCount: held.BlockedCount + change.BlockedCount}
-	e.putElement(heldKey, appendUvarints(e.writeBuffer[:0], held.HeldTotal, uint64(held.HeldLegCount), uint64(held.BlockedCount)))
+	e.putElement(heldKey, appendUvarints(e.writeBuffer[:0], held.HeldTotal, uint64(held.HeldLegCount), uint64(held.BlockedCount), uint64(e.shard)))
 	return held, err
+}
+
+func (e *execution) addHeldTotal(amount uint64) (err error) {
+	if amount != 0 {
+		_, err = e.addHeld(channel.Held{HeldTotal: amount})
+	}
+	return err
 }
 
 // forceAmount posts one side of entry now, or as soon as it can.
@@ -89,37 +101,6 @@ func (e *execution) addBlockedCount(route paymentRoute, change int) error {
 	} else {
 		e.hasWritten = true
 		e.transaction.DeleteElement(key)
-	}
-	return err
-}
-
-// listNumbers returns the numbers up to last that have an element with prefix in the channel id, and their values.
-func (e *execution) listNumbers(prefix byte, id channel.ID, last uint64) (numbers, values []uint64, err error) {
-	err = e.reader.IterateElements(appendNumberedKey(nil, prefix, id, 0), appendNumberedKey(nil, prefix, id, last+1), false, func(key, encoded []byte) bool {
-		value, _ := binary.Uvarint(encoded)
-		numbers, values = append(numbers, binary.BigEndian.Uint64(key[1+channelIDSize:])), append(values, value)
-		return true
-	})
-	return numbers, values, err
-}
-
-// blockLeg keeps the group of the promised credit at route pending, because its destination has blocked it.
-func (e *execution) blockLeg(route paymentRoute, group uint64) error {
-	e.putElement(appendNumberedKey(nil, prefixBlockedLeg, route.ID, route.number), appendUvarints(nil, group))
-	return e.addBlockedCount(e.getGroupRoute(group), 1)
-}
-
-// unblockLegs undoes blockLeg for the credits that receipt shows to be applied.
-func (e *execution) unblockLegs(head *channel.Outbound, receipt *channel.Receipt) error {
-	if head.LastBlocked == 0 {
-		return nil
-	}
-	numbers, groups, err := e.listNumbers(prefixBlockedLeg, head.ID, receipt.Applied.Number)
-	for index := 0; index < len(numbers) && err == nil; index++ {
-		if _, isBlocked := slices.BinarySearch(receipt.Blocked, numbers[index]); !isBlocked {
-			e.transaction.DeleteElement(appendNumberedKey(nil, prefixBlockedLeg, head.ID, numbers[index]))
-			head.CreditedAt, err = receipt.CreditedAt, e.addBlockedCount(e.getGroupRoute(groups[index]), -1)
-		}
 	}
 	return err
 }

@@ -113,6 +113,7 @@ type primaryState struct {
 	occupiedKeyFilter *big.Int
 	// outbound caches the ends of the channels by destination.
 	outbound map[int]*outboundEnd
+	splits   splitState
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
 	// These are the cursors of listNextElements.
@@ -154,7 +155,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 func (i *Interpreter) begin(transaction Transaction, reply *resp.Writer) *execution {
 	e := &i.execution
 	e.begin(transaction, reply)
-	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
+	e.transaction, e.gtid, e.primary, e.shard = transaction, transaction.GTID(), &i.state, i.state.Shard
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
 		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
@@ -182,9 +183,10 @@ var readExecutionPool = sync.Pool{New: func() any { return new(execution) }}
 
 // ExecuteRead runs a prepared call for which RequiresPrimary is false, and
 // appends its reply. It is safe for concurrent use. Errors are as for Execute.
-func ExecuteRead(call *Call, reader Reader, reply *resp.Writer) error {
+func ExecuteRead(call *Call, shard int, reader Reader, reply *resp.Writer) error {
 	e := readExecutionPool.Get().(*execution)
 	e.begin(reader, reply)
+	e.shard = shard
 	err := e.runRequest(call)
 	e.begin(nil, nil)
 	readExecutionPool.Put(e)

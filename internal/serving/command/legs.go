@@ -8,7 +8,6 @@ import (
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/commandspec"
-	"example.com/cascade/internal/model/gtid"
 )
 
 // An ATOMIC with a payment that leaves its slot debits all its legs before it credits any, wherever the
@@ -18,7 +17,7 @@ import (
 // MaxCrossSlotLegCount is the number of payments of one ATOMIC that may leave its slot.
 const MaxCrossSlotLegCount = 16
 
-// maxGroupSize bounds the arguments of such a request, because their release writes all legs once for each destination.
+// maxGroupSize bounds the arguments of such a request, because their release writes all legs once for each that leaves the shard.
 const maxGroupSize = 256 << 10
 
 // checkCrossSlotLegs validates an ATOMIC, and sets hasCrossSlotLegs.
@@ -69,7 +68,7 @@ func (e *execution) checkLegChannels(call *Call) (legCount int, leavesShard bool
 		legCount++
 		if destination := e.primary.GetSlotOwner(command.transfer.toSlot); destination != e.primary.Shard && err == nil {
 			leavesShard = true
-			_, err = e.getOpenChannel(destination)
+			_, err = e.getOpenChannel(command.transfer.toSlot)
 		}
 	}
 	return legCount, leavesShard, err
@@ -86,7 +85,7 @@ func runCrossSlotBody(e *execution, call *Call) error {
 	}
 	collector := &legCollector{amountByPayee: map[string]int64{}}
 	if leavesShard {
-		collector.route = e.getGroupRoute(computeGroupID(e.gtid))
+		collector.route = newGroupRoute(computeGroupID(e.gtid))
 	}
 	e.collector = collector
 	err = runAtomicBody(e, call)
@@ -210,7 +209,7 @@ func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate b
 		return err
 	}
 	ticket, pendingRoutes := Ticket{token: e.newToken(stored.gtid), IsDecided: true}, map[paymentRoute]bool{}
-	var creditTokens []gtid.Token
+	var creditTokens []SlotToken
 	for index, command := range commands {
 		if !command.isLeg() {
 			continue
@@ -222,13 +221,13 @@ func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate b
 			return err
 		}
 		destination := e.primary.GetSlotOwner(command.transfer.toSlot)
-		reply.legs = append(reply.legs, atomicLeg{index, destination, bytes.Clone(command.operands[paymentKeyIndex]), command.isCrossSlot()})
+		reply.legs = append(reply.legs, atomicLeg{index, command.transfer.toSlot, destination, bytes.Clone(command.operands[paymentKeyIndex]), command.isCrossSlot()})
 		if state.isPending {
 			ticket, pendingRoutes[state.route] = e.newTicket(state.route, stored.gtid), true
-		} else if creditToken, err := e.getCreditToken(destination); err != nil {
+		} else if creditToken, err := e.findCreditToken(state, command.transfer.toSlot); err != nil {
 			return err
 		} else {
-			creditTokens = append(creditTokens, creditToken)
+			creditTokens = addSlotToken(creditTokens, SlotToken{command.transfer.toSlot, creditToken})
 		}
 	}
 	ticket.atomic, ticket.isDuplicate, ticket.Outcome.CreditTokens = reply, isDuplicate, creditTokens

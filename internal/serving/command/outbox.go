@@ -8,7 +8,6 @@ import (
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/hashslot"
 )
 
 // DefaultMaxBacklogSize is the default of Settings.MaxBacklogSize: about 300,000 payments with keys of usual sizes.
@@ -22,6 +21,8 @@ type outboundEnd struct {
 	sequences    []byte
 	lastSequence gtid.Sequence
 	hasLegs      bool
+	// needsHead says that the channel is open without a stored head. hasAgreedAncestors caches a result of getPayeeChannel.
+	needsHead, hasAgreedAncestors bool
 }
 
 // savedEnd is an end as a transaction has found it.
@@ -51,19 +52,6 @@ func (e *ChannelError) Error() string {
 	}
 }
 
-// GetKeyOwner returns the shard that owns key.
-func (s *Settings) GetKeyOwner(key []byte) int { return s.GetSlotOwner(hashslot.Compute(key)) }
-
-// GetSlotOwner returns the shard that owns slot.
-func (s *Settings) GetSlotOwner(slot int) int {
-	if s.GetSlots != nil {
-		if slots := s.GetSlots(); slots != nil {
-			return slots.GetOwner(slot)
-		}
-	}
-	return s.Shard
-}
-
 // getOutbound returns the cached end of the channel to destination, which the transaction may change.
 func (e *execution) getOutbound(destination int) (*outboundEnd, error) {
 	end := e.primary.outbound[destination]
@@ -78,7 +66,15 @@ func (e *execution) getOutbound(destination int) (*outboundEnd, error) {
 		if head.Stop == "" && !head.IsConfirmedIn(e.getHistory()) {
 			head.Stop = channel.StopUnconfirmed
 		}
-		if end = (&outboundEnd{Outbound: head}); e.primary.outbound == nil {
+		end = &outboundEnd{Outbound: head}
+		if head == (channel.Outbound{ID: head.ID, Stop: channel.StopUnconfirmed}) {
+			if end.needsHead, err = e.isNewChannelOpen(destination); err != nil {
+				return nil, err
+			} else if end.needsHead {
+				end.Stop, end.AgreedEpoch = "", e.gtid.Epoch
+			}
+		}
+		if e.primary.outbound == nil {
 			e.primary.outbound = map[int]*outboundEnd{}
 		}
 		e.primary.outbound[destination] = end
@@ -98,13 +94,16 @@ func (e *execution) getHistory() (history gtid.Set) {
 	return history
 }
 
-// getOpenChannel is getOutbound for a new payment.
-func (e *execution) getOpenChannel(destination int) (*outboundEnd, error) {
-	head, err := e.getOutbound(destination)
-	if err == nil && (head.Stop != "" || head.Sent.Size-head.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize))) {
-		return nil, &ChannelError{head.ID, head.Stop, head.Sent.Number - head.Settled.Number}
+// getOpenChannel is getPayeeChannel for a new payment.
+func (e *execution) getOpenChannel(slot int) (*outboundEnd, error) {
+	end, refusal, err := e.getPayeeChannel(slot)
+	switch {
+	case refusal != nil:
+		return nil, refusal
+	case err == nil && end.Sent.Size-end.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize)):
+		return nil, &ChannelError{ID: end.ID, BacklogCount: end.Sent.Number - end.Settled.Number}
 	}
-	return head, err
+	return end, err
 }
 
 // discardChannelChanges follows the rollback of a transaction.
@@ -117,10 +116,14 @@ func (e *execution) discardChannelChanges() {
 
 // appendEntry adds entry to the channel of end, and returns its route.
 func (e *execution) appendEntry(end *outboundEnd, entry *channel.Entry) paymentRoute {
-	const blockSize, maxEntryOverhead, maxChunkOverhead = 32 << 10, 64, 384
+	const blockSize, maxEntryOverhead, maxChunkOverhead = 32 << 10, 80, 384
 	// The entries outlive the transaction, and share blocks of memory to spare it an allocation.
 	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Currency) + len(entry.Hold) + len(entry.Memo) + len(entry.Legs) + maxEntryOverhead; cap(e.entryBlock) < size {
 		e.entryBlock = make([]byte, 0, max(size, blockSize))
+	}
+	if end.needsHead {
+		end.needsHead = false
+		e.putOutbound(&end.Outbound)
 	}
 	encoded := entry.Append(e.entryBlock)
 	e.entryBlock = encoded[len(encoded):]

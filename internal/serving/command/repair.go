@@ -28,8 +28,12 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			result.Err = fmt.Errorf("replay after number=%d of channel=%s: %w", head.Applied.Number, id, ErrBatchMismatch)
 			return nil
 		}
-		if err := cmp.Or(e.overruleOutcomes(&head, batch), e.applyEntries(&head, batch, true)); err != nil {
-			return err
+		replay := func(number uint64, entry *channel.Entry) (channel.Reason, error) {
+			reason := batch.Rejected.FindReason(number)
+			return reason, e.replayOutcome(&head, number, entry, reason)
+		}
+		if err := cmp.Or(e.overruleOutcomes(&head, batch), e.applyEntries(&head, batch, replay)); err != nil {
+			return e.reportMovedAccount(err, result)
 		}
 		_, end := batch.CutAfter(head.Applied.Number)
 		head.Confirmed, head.ReplayEpoch = max(head.Confirmed, end.Number), e.gtid.Epoch
@@ -42,6 +46,68 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 	})
 	call.mayWriteAnyKey = true
 	return call, batch.Entries.Check()
+}
+
+// errMovedAccount ends a repair that needs an account of another shard. CheckSplit prevents that, unless a later forced failover reveals the loss.
+var errMovedAccount = fmt.Errorf("%w: a split has moved an account of its entries to another shard", ErrBatchMismatch)
+
+// reportMovedAccount returns err, unless that is errMovedAccount, which becomes the result of a call without writes.
+func (e *execution) reportMovedAccount(err error, result *ChannelResult) error {
+	if !errors.Is(err, errMovedAccount) {
+		return err
+	}
+	e.rollBack()
+	*result = ChannelResult{Err: err}
+	return nil
+}
+
+// replayOutcome applies the undecided entry number with the outcome reason.
+func (e *execution) replayOutcome(head *channel.Inbound, number uint64, entry *channel.Entry, reason channel.Reason) error {
+	if entry.IsTakeover() {
+		return e.applyTakeover(head, paymentRoute{head.ID, number}, entry, reason)
+	}
+	switch _, isTaken, err := e.readTakeoverMark(head, number); {
+	case err != nil || reason != 0 || entry.Kind == channel.KindPromise:
+		return err
+	case isTaken:
+		return e.addHeldTotal(uint64(entry.Amount))
+	case e.primary.isForeign(entry.To):
+		return errMovedAccount
+	}
+	return e.forceCredit(head, number, entry)
+}
+
+// reverseCredit takes the amount of entry back from its payee.
+func (e *execution) reverseCredit(route paymentRoute, entry *channel.Entry, reason channel.Reason) error {
+	status := paymentStatus(reason)
+	if reason == channel.ReasonMoved {
+		status = paymentAborted
+	}
+	return cmp.Or(e.forceAmount(entry, sideReversedCredit), e.putStep(reservedReversal, route, entry, status))
+}
+
+// overruleOutcome changes the balance for the entry at route, whose outcome is settled instead of decided.
+func (e *execution) overruleOutcome(head *channel.Inbound, route paymentRoute, entry *channel.Entry, decided, settled channel.Reason) error {
+	if entry.IsTakeover() {
+		return e.applyTakeover(head, route, entry, settled)
+	}
+	_, isTaken, err := e.readTakeoverMark(head, route.number)
+	if err != nil || entry.Kind == channel.KindPromise || decided != 0 && settled != 0 {
+		return err
+	}
+	change := uint64(entry.Amount)
+	if decided == 0 {
+		change = -change
+	}
+	switch head.CreditedTotal += change; {
+	case isTaken:
+		return e.addHeldTotal(change)
+	case e.primary.isForeign(entry.To):
+		return errMovedAccount
+	case settled == 0:
+		return cmp.Or(e.forceCredit(head, route.number, entry), e.putStep(reservedCredit, route, entry, paymentOK))
+	}
+	return e.reverseCredit(route, entry, settled)
 }
 
 // overruleOutcomes gives the decided entries of batch the outcomes that the source has settled. A forced failover
@@ -61,15 +127,7 @@ func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch)
 		} else {
 			e.putRejection(head.ID, channel.Rejection{Number: route.number, Reason: settled})
 		}
-		switch {
-		case entry.Kind == channel.KindPromise:
-		case settled == 0:
-			head.CreditedTotal += uint64(entry.Amount)
-			err = cmp.Or(e.forceAmount(entry, sideCredit), e.putStep(reservedCredit, route, entry, paymentOK))
-		case decided == 0:
-			head.CreditedTotal -= uint64(entry.Amount)
-			err = cmp.Or(e.forceAmount(entry, sideReversedCredit), e.putStep(reservedReversal, route, entry, paymentStatus(settled)))
-		}
+		err = e.overruleOutcome(head, route, entry, decided, settled)
 	}
 	if err != nil || !hasChanged {
 		return err
@@ -110,8 +168,8 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			return nil
 		}
 		for entry := range rest.Entries.List() {
-			if err := e.restoreEntry(e.appendEntry(head, entry), entry, rest.Rejected.FindReason(head.Sent.Number) != 0, result); err != nil {
-				return err
+			if err := e.restoreEntry(e.appendEntry(head, entry), entry, rest.Rejected.FindReason(head.Sent.Number), result); err != nil {
+				return e.reportMovedAccount(err, result)
 			}
 		}
 		result.Heads = []channel.Outbound{head.Outbound}
@@ -121,12 +179,25 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 	return call, batch.Entries.Check()
 }
 
-func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
+func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reason channel.Reason, result *ChannelResult) error {
 	if displaced, found, err := e.findDisplaced(entry); found || err != nil {
-		return cmp.Or(err, e.placeDisplaced(displaced, route))
+		return cmp.Or(err, e.placeDisplaced(displaced, route, entry))
 	}
 	if entry.Kind == channel.KindPromise {
 		return nil
+	}
+	if reason != channel.ReasonMoved {
+		if isSuperseded, err := e.supersedeEntry(route, entry); isSuperseded || err != nil {
+			return err
+		}
+	}
+	// A moved entry has credited nothing, and the debit of a takeover precedes the fork.
+	if reason == channel.ReasonMoved || entry.IsTakeover() {
+		e.putVoid(route)
+		return e.addHeldTotal(-entry.GetMovedAmount())
+	}
+	if e.primary.isForeign(entry.From) {
+		return errMovedAccount
 	}
 	if entry.Kind == channel.KindPromisedCredit {
 		if err := e.restoreGroup(entry, result); err != nil {
@@ -136,7 +207,7 @@ func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, isRej
 			return err
 		}
 	}
-	return e.restoreDebit(route, entry, isRejected, result)
+	return e.restoreDebit(route, entry, reason != 0, result)
 }
 
 // restoreGroup debits all legs of the group of entry, if that is lost. Each was promised. Those that
@@ -147,7 +218,7 @@ func (e *execution) restoreGroup(entry *channel.Entry, result *ChannelResult) er
 	}
 	var legs []channel.Entry
 	for leg := range entry.Legs.List() {
-		if err := e.restoreDebit(e.getGroupRoute(entry.Group), leg, false, result); err != nil {
+		if err := e.restoreDebit(newGroupRoute(entry.Group), leg, false, result); err != nil {
 			return err
 		}
 		legs = append(legs, *leg)

@@ -35,7 +35,7 @@ const (
 	reservedLine    = 'l'
 )
 
-// paymentRoute names the entry of a payment. For one of several legs, both shards are the source, and number is that of the group.
+// paymentRoute names the entry of a payment. For one of several legs, both shards are 0, and number is that of the group.
 type paymentRoute struct {
 	channel.ID
 	number uint64

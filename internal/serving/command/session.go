@@ -71,7 +71,7 @@ func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) 
 	case status != "":
 		reply.WriteSimpleString(status)
 	case call.spec.Flags&commandspec.FlagStateless != 0:
-		_ = ExecuteRead(call, nil, reply) // Only a Reader can fail.
+		_ = ExecuteRead(call, 0, nil, reply) // Only a Reader can fail.
 	default:
 		return true
 	}

@@ -3,7 +3,6 @@ package command
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"example.com/cascade/internal/model/channel"
 )
@@ -14,6 +13,8 @@ const (
 	maxSettledChunkCount = 1024
 	maxSettledStepCount  = 32
 	maxSettledSize       = 256 << 10
+	// A step costs stepCost, and one for a moved entry 1, because it reads only the payment's record.
+	stepCost = 16
 )
 
 // NewSettlementCall returns the call that applies receipt on its source: it refunds the rejected entries, or stops the
@@ -30,7 +31,7 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" && !isEarly {
 			err = e.settleReceipt(&head.Outbound, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
 		}
-		result.Heads = append(result.Heads, head.Outbound)
+		result.Heads, result.CededSlots = append(result.Heads, head.Outbound), e.primary.getSplits().cededSlots
 		return err
 	})
 	call.mayWriteAnyKey = hasLegs || len(receipt.Rejected) > 0
@@ -47,10 +48,12 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 		return err
 	}
 	if head.Stop == "" {
+		isOvertaken := receipt.CreditedAt.Compare(head.CreditedAt) < 0
+		result.NeedsSurvey = e.primary.addSplits(receipt.Splits) || stored.Stop != ""
 		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch {
 			head.CreditedAt = receipt.CreditedAt // The earlier epoch may be lost, and its credits replayed.
 		}
-		err = cmp.Or(e.unblockLegs(head, receipt), e.settleEntries(head, receipt, mayWriteKeys, result))
+		err = cmp.Or(e.updateBlockedCredits(head, receipt, isOvertaken), e.settleEntries(head, receipt, mayWriteKeys, result))
 	}
 	if *head != stored {
 		e.putOutbound(head)
@@ -88,7 +91,7 @@ func (e *execution) compareEnds(head *channel.Outbound, receipt *channel.Receipt
 }
 
 func isRejectionReason(reason channel.Reason) bool {
-	return paymentStatus(reason).isPayeeRefusal()
+	return reason == channel.ReasonMoved || paymentStatus(reason).isPayeeRefusal()
 }
 
 // findPosition returns the position after the entry number, which is from head.Settled to the last chunk.
@@ -122,7 +125,7 @@ func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Recei
 	head.CreditedAt = receipt.CreditedAt
 	remainingStepCount := 0
 	if mayWriteKeys {
-		remainingStepCount = maxSettledStepCount
+		remainingStepCount = maxSettledStepCount * stepCost
 	}
 	for index := 0; index < len(chunks) && err == nil && !result.NeedsMoreSteps; index++ {
 		switch chunk := chunks[index]; {
@@ -154,20 +157,18 @@ func (e *execution) settleChunk(head *channel.Outbound, chunk chunkIndex, receip
 	for entry, encoded := range batch.Entries.List() {
 		rejection := channel.Rejection{Number: head.Settled.Number + 1, Reason: receipt.Rejected.FindReason(head.Settled.Number + 1)}
 		if entry.Kind != channel.KindCredit || rejection.Reason != 0 {
-			if *remainingStepCount--; *remainingStepCount < 0 || e.reservedSize > maxSettledSize {
+			if *remainingStepCount -= stepCost; rejection.Reason == channel.ReasonMoved {
+				*remainingStepCount += stepCost - 1
+			}
+			if *remainingStepCount < 0 || e.reservedSize > maxSettledSize {
 				result.NeedsMoreSteps = true
 				return nil
 			}
-			route := paymentRoute{head.ID, rejection.Number}
-			_, isBlocked := slices.BinarySearch(receipt.Blocked, route.number)
-			if isBlocked && entry.Kind == channel.KindPromisedCredit {
-				err = e.blockLeg(route, entry.Group)
-			}
-			if err := cmp.Or(err, e.settleEntry(head, entry, rejection, result)); err != nil {
+			if err := e.settleEntry(head, entry, rejection, result); err != nil {
 				return err
 			}
-			if isBlocked || e.lastBlocked == route {
-				head.LastBlocked = route.number
+			if e.lastBlocked == (paymentRoute{head.ID, rejection.Number}) {
+				head.LastBlocked = max(head.LastBlocked, rejection.Number)
 			}
 		}
 		if head.Settled = head.Settled.Advance(entry, encoded); rejection.Reason != 0 {
@@ -179,12 +180,26 @@ func (e *execution) settleChunk(head *channel.Outbound, chunk chunkIndex, receip
 }
 
 func (e *execution) settleEntry(head *channel.Outbound, entry *channel.Entry, rejection channel.Rejection, result *ChannelResult) error {
-	route := paymentRoute{head.ID, rejection.Number}
-	if entry.Kind != channel.KindCredit {
+	route, returnedAmount := paymentRoute{head.ID, rejection.Number}, uint64(0)
+	if rejection.Reason != 0 {
+		returnedAmount = entry.GetMovedAmount()
+	}
+	head.RefundedTotal += returnedAmount
+	isDropped, err := e.dropIfNotOwn(route, entry, result)
+	switch {
+	case err != nil:
+		return err
+	case isDropped:
+		if rejection.Reason != 0 { // No waiter may take the rejection for a refund.
+			head.LastBlocked, result.Moves = max(head.LastBlocked, route.number), append(result.Moves, Move{FromNumber: route.number})
+		}
+		return e.addHeldTotal(returnedAmount)
+	case rejection.Reason == channel.ReasonMoved:
+		return cmp.Or(e.addHeldTotal(returnedAmount), e.rerouteEntry(route, *entry, result))
+	case entry.Kind != channel.KindCredit:
 		return e.settleLeg(route, entry, paymentStatus(rejection.Reason), head.CreditedAt, result)
 	}
-	head.RefundedTotal += uint64(entry.Amount)
-	return e.refundPayment(route, entry, paymentStatus(rejection.Reason))
+	return cmp.Or(e.addHeldTotal(returnedAmount-uint64(entry.Amount)), e.refundPayment(route, entry, paymentStatus(rejection.Reason)))
 }
 
 func (e *execution) refundPayment(route paymentRoute, entry *channel.Entry, status paymentStatus) error {

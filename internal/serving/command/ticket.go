@@ -34,9 +34,27 @@ type Outcome struct {
 	// Reason is 0 unless the amounts are refunded. RejectedKey is then the payment_key of the group's rejected leg.
 	Reason      channel.Reason
 	RejectedKey []byte
-	// CreditToken follows a lone payment's credit, and CreditTokens a group's, with one for each shard.
+	// CreditToken follows a lone payment's credit, and CreditTokens a group's, with one for each payee's slot.
 	CreditToken  gtid.Token
-	CreditTokens []gtid.Token
+	CreditTokens []SlotToken
+}
+
+// SlotToken follows the credits to the payees of Slot.
+type SlotToken struct {
+	Slot  int
+	Token gtid.Token
+}
+
+// addSlotToken keeps one token for each slot: the later one of its latest owner.
+func addSlotToken(tokens []SlotToken, added SlotToken) []SlotToken {
+	index := slices.IndexFunc(tokens, func(other SlotToken) bool { return other.Slot == added.Slot })
+	if index < 0 {
+		return append(tokens, added)
+	}
+	if tokens[index].Token.Shard <= added.Token.Shard {
+		tokens[index] = added
+	}
+	return tokens
 }
 
 // atomicReply is the reply of an ATOMIC with legs that leave its slot. It does not refer to the call.
@@ -47,9 +65,9 @@ type atomicReply struct {
 }
 
 type atomicLeg struct {
-	index, destination int
-	key                []byte
-	isCrossSlot        bool
+	index, slot, destination int
+	key                      []byte
+	isCrossSlot              bool
 }
 
 func writeToken(reply *resp.Writer, token gtid.Token) {
@@ -90,7 +108,7 @@ func (t *Ticket) WriteReply(reply *resp.Writer) {
 	case t.atomic != nil:
 		t.writeAtomicReply(reply, status)
 	case t.IsDecided:
-		writeCreditedReply(reply, status, t.token, t.findCreditToken(t.Destination))
+		writeCreditedReply(reply, status, t.token, t.Outcome.CreditToken)
 	default:
 		writeShortReply(reply, "pending", t.token)
 	}
@@ -105,9 +123,9 @@ func (t *Ticket) formatDecline() error {
 	return commandFailure{t.atomic.legs[max(index, 0)].index, decline}.formatAbort()
 }
 
-func (t *Ticket) findCreditToken(shard int) gtid.Token {
-	if index := slices.IndexFunc(t.Outcome.CreditTokens, func(token gtid.Token) bool { return token.Shard == shard }); index >= 0 {
-		return t.Outcome.CreditTokens[index]
+func (t *Ticket) findCreditToken(slot int) gtid.Token {
+	if index := slices.IndexFunc(t.Outcome.CreditTokens, func(token SlotToken) bool { return token.Slot == slot }); index >= 0 {
+		return t.Outcome.CreditTokens[index].Token
 	}
 	return t.Outcome.CreditToken
 }
@@ -126,9 +144,9 @@ func (t *Ticket) writeAtomicReply(reply *resp.Writer, status string) {
 	for _, leg := range t.atomic.legs {
 		var credited resp.Writer
 		if leg.isCrossSlot {
-			writeCreditedReply(&credited, "ok", t.token, t.findCreditToken(leg.destination))
+			writeCreditedReply(&credited, "ok", t.token, t.findCreditToken(leg.slot))
 		} else { // Its one token must cover its credit too.
-			writeShortReply(&credited, "ok", t.findCreditToken(leg.destination))
+			writeShortReply(&credited, "ok", t.findCreditToken(leg.slot))
 		}
 		elements[leg.index] = credited.Buffer
 	}
@@ -148,6 +166,8 @@ func (e *execution) newTicket(route paymentRoute, debitedAt gtid.GTID) Ticket {
 	ticket := Ticket{Destination: route.Destination, Number: route.number, token: e.newToken(debitedAt)}
 	if route.isGroup() {
 		ticket.Number, ticket.Group = 0, route.number
+	} else if route.Source != e.primary.Shard {
+		ticket.Number = 0 // Its takeover has no number yet.
 	}
 	return ticket
 }

@@ -127,8 +127,8 @@ func runTransfer(e *execution, call *Call) error {
 		// A plain error would look final, although a delayed attempt can pay after the upgrade.
 		return &ChannelError{ID: channel.ID{Source: e.primary.Shard, Destination: e.primary.GetSlotOwner(call.transfer.toSlot)}, Stop: channel.StopUnconfirmed}
 	default:
-		if destination := e.primary.GetSlotOwner(call.transfer.toSlot); destination != e.primary.Shard {
-			return e.sendPayment(call, key, destination)
+		if e.primary.GetSlotOwner(call.transfer.toSlot) != e.primary.Shard {
+			return e.sendPayment(call, key)
 		}
 	}
 	status := key.obstacle

@@ -16,6 +16,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/slotload"
 	"example.com/cascade/internal/model/timeouts"
@@ -117,6 +118,8 @@ func (s *Service) getShardCount() int {
 	return 0
 }
 
+func (s *Service) getSlots() *hashslot.Map { return s.options.GetRoutes().Slots }
+
 // getTerm returns the term of epoch, which it starts if that is new, or nil.
 func (s *Service) getTerm(epoch gtid.Epoch) *term {
 	if s.term != nil && s.term.epoch == epoch {
@@ -129,7 +132,7 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{
-		Shard: s.options.Shard, Epoch: epoch, GetShardCount: s.getShardCount, Effects: t,
+		Shard: s.options.Shard, Epoch: epoch, GetSlots: s.getSlots, Effects: t,
 		GetPublishedEpoch: func(shard int) gtid.Epoch { return s.options.GetRoutes().GetPublishedEpoch(shard) },
 	})
 	s.term = t

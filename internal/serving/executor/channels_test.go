@@ -122,7 +122,7 @@ func TestCutFrameKeepsTheEntriesOfItsTransactions(t *testing.T) {
 			builder.EndTransaction()
 			restored, load := new(executortest.Engine), command.NewLoadCall(channel.ID{Destination: 1}, 0, 1<<20)
 			restored.Apply(gtid.GTID{Epoch: 1, Sequence: 1}, builder.Bytes())
-			loadErr := command.ExecuteRead(load, restored, new(resp.Writer))
+			loadErr := command.ExecuteRead(load, 0, restored, new(resp.Writer))
 			isSame := func(a, b channel.Queued) bool { return a.Position == b.Position }
 			if entries := load.GetChannelResult().Entries; err != nil || loadErr != nil || !slices.EqualFunc(entries, f.entries[:entryCount], isSame) {
 				t.Errorf("kept_count=%d leaves entries=%v with errors %v and %v, expected %v", keptCount, entries, err, loadErr, f.entries[:entryCount])

@@ -24,7 +24,9 @@ func NewOwnStream() *Stream { return &Stream{KnowsPeer: func(string) bool { retu
 // or for a read, which it runs at once on committed state.
 func (e *Executor) SubmitCall(stream *Stream, call *command.Call, onComplete func(error)) {
 	if !call.IsWrite() {
-		onComplete(e.engine.View(func(view storage.Reader) error { return command.ExecuteRead(call, view, new(resp.Writer)) }))
+		onComplete(e.engine.View(func(view storage.Reader) error {
+			return command.ExecuteRead(call, e.settings.Shard, view, new(resp.Writer))
+		}))
 		return
 	}
 	group := &Group{Stream: stream}

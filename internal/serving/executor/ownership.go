@@ -41,7 +41,8 @@ func (p *pipeline) proposeFork() {
 	if p.sealOpenBatch(); p.overlay == nil || p.failure != nil {
 		return
 	}
-	if err := p.replicator.ProposeFork(p.epoch, p.last+1, nil); !errors.Is(err, shard.ErrNotPrimary) {
+	refusal := p.interpreter.CheckSplit(&layeredReader{[]*layer{p.overlay.active, p.overlay.retiring}, p.engine}, p.epoch)
+	if err := p.replicator.ProposeFork(p.epoch, p.last+1, refusal); !errors.Is(err, shard.ErrNotPrimary) {
 		p.last++
 		p.proposed, p.failure = p.last, err
 	}

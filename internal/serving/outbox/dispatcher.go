@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -32,8 +33,9 @@ type Effects interface {
 type Options struct {
 	Shard int
 	// Epoch is the one that this node leads.
-	Epoch         gtid.Epoch
-	GetShardCount func() int
+	Epoch gtid.Epoch
+	// GetSlots returns the owners of the slots in the routes. A new result causes a survey.
+	GetSlots func() *hashslot.Map
 	// GetPublishedEpoch may be nil.
 	GetPublishedEpoch channel.PublishedEpochs
 	Effects           Effects
@@ -50,6 +52,11 @@ type Dispatcher struct {
 
 	isSurveying, isRetrying, isClosed bool
 	surveyAt                          time.Duration
+	// needsSurvey asks for one that starts after it was set. slots is the last result of GetSlots.
+	needsSurvey bool
+	slots       *hashslot.Map
+	// cededSlots is the largest that a call has returned.
+	cededSlots hashslot.Ranges
 
 	// blockedCount is that of the last survey.
 	blockedCount int64
@@ -70,7 +77,8 @@ func NewDispatcher(options Options) *Dispatcher {
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now
 	d.expireWaiters()
-	if !d.isSurveying && now >= d.surveyAt {
+	if slots := d.options.GetSlots(); slots != d.slots || d.needsSurvey || !d.isSurveying && now >= d.surveyAt {
+		d.slots = slots
 		d.survey()
 	}
 	for _, s := range d.channels {
@@ -86,8 +94,10 @@ func (d *Dispatcher) HandleEntries(entries []channel.Queued) {
 		d.getSender(entry.Destination).enqueue(entry)
 	}
 	for _, entry := range entries {
-		if s := d.channels[entry.Destination]; s.last == entry.Position.Number {
+		if s := d.channels[entry.Destination]; s.last == entry.Position.Number && s.hasHead {
 			s.advance()
+		} else if s.last == entry.Position.Number {
+			d.survey()
 		}
 	}
 }
@@ -154,6 +164,9 @@ func (d *Dispatcher) execute(call *command.Call, done func(*command.ChannelResul
 			done(nil)
 			return
 		}
+		if len(result.CededSlots) > len(d.cededSlots) {
+			d.cededSlots = result.CededSlots
+		}
 		for _, finished := range result.Finished {
 			d.finishGroup(finished)
 		}
@@ -162,8 +175,11 @@ func (d *Dispatcher) execute(call *command.Call, done func(*command.ChannelResul
 }
 
 func (d *Dispatcher) survey() {
+	if d.needsSurvey = d.isSurveying; d.isSurveying {
+		return
+	}
 	d.isSurveying = true
-	d.execute(command.NewSurveyCall(d.options.GetShardCount()), func(result *command.ChannelResult) {
+	d.execute(command.NewSurveyCall(), func(result *command.ChannelResult) {
 		if d.isSurveying, d.surveyAt = false, d.now+10*TickInterval; result == nil {
 			return
 		}
@@ -173,7 +189,7 @@ func (d *Dispatcher) survey() {
 			s.updateHead(head)
 			s.advance()
 		}
-		if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0) && !d.isRetrying {
+		if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0 || result.HasInherited) && !d.isRetrying {
 			d.retryHeld()
 		}
 	})

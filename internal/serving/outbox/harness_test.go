@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/outbox"
@@ -27,9 +28,13 @@ const shardCount = 3
 // cluster runs the dispatchers and commands of several shards on one goroutine. Each call commits at once.
 type cluster struct {
 	*testing.T
-	shards [shardCount]*testShard
-	now    time.Duration
-	events []func()
+	shards []*testShard
+	// slots has every split, and routedSlots those that the nodes' routes show.
+	slots, routedSlots *hashslot.Map
+	// ownerships is indexed by shard.
+	ownerships map[int]*split.Ownership
+	now        time.Duration
+	events     []func()
 	// isLost, if set, drops a delivery, and isReceiptLost its receipt.
 	isLost, isReceiptLost func(channel.Delivery) bool
 	maxBacklogSize        int
@@ -56,7 +61,8 @@ func (s *testShard) getPublishedEpoch(shard int) gtid.Epoch { return s.published
 
 // newCluster opens the account "a" with 100 under each tag, and waits until the channels are open.
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{T: t}
+	slots := hashslot.NewEvenMap(shardCount)
+	c := &cluster{T: t, shards: make([]*testShard, shardCount), slots: slots, routedSlots: slots, ownerships: map[int]*split.Ownership{}}
 	for index := range c.shards {
 		c.startEpoch(index, commandtest.NewStore(), gtid.Set{}, 1<<20)
 	}
@@ -70,12 +76,12 @@ func newCluster(t *testing.T) *cluster {
 func (c *cluster) startEpoch(index int, store *commandtest.Store, history gtid.Set, epoch gtid.Epoch) {
 	s := &testShard{cluster: c, index: index, store: store, history: history.Extend(gtid.GTID{Epoch: epoch, Sequence: store.Next.Sequence})}
 	store.Next = gtid.GTID{Epoch: epoch, Sequence: store.Next.Sequence + 1}
-	slots := hashslot.NewEvenMap(shardCount)
+	getSlots := func() *hashslot.Map { return c.routedSlots }
 	store.Configure(command.Settings{
-		Shard: index, GetSlots: func() *hashslot.Map { return slots }, GetHistory: func() gtid.Set { return s.history }, MaxBacklogSize: c.maxBacklogSize,
-		GetPublishedEpoch: s.getPublishedEpoch,
+		Shard: index, GetSlots: getSlots, GetHistory: func() gtid.Set { return s.history }, MaxBacklogSize: c.maxBacklogSize,
+		GetPublishedEpoch: s.getPublishedEpoch, GetOwnership: func() *split.Ownership { return c.ownerships[index] },
 	})
-	s.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: index, Epoch: epoch, GetShardCount: slots.ShardCount, GetPublishedEpoch: s.getPublishedEpoch, Effects: s})
+	s.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: index, Epoch: epoch, GetSlots: getSlots, GetPublishedEpoch: s.getPublishedEpoch, Effects: s})
 	if previous := c.shards[index]; previous != nil {
 		previous.isStalled = true
 	}
@@ -148,7 +154,7 @@ func (c *cluster) schedule(event func()) { c.events = append(c.events, event) }
 
 func (c *cluster) run(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += outbox.TickInterval {
-		for _, s := range slices.Concat(c.shards[:], c.replaced) {
+		for _, s := range slices.Concat(c.shards, c.replaced) {
 			s.dispatcher.Tick(c.now)
 		}
 		for count := 0; len(c.events) > 0; count++ {
@@ -169,7 +175,7 @@ func dropTo(destination int) func(channel.Delivery) bool {
 // send returns the reply that a client gets, without lengths, and with each token reduced to its shard.
 func (c *cluster) send(request string) string {
 	arguments := strings.Fields(tags.Replace(request))
-	s := c.shards[hashslot.NewEvenMap(shardCount).GetKeyOwner(arguments[1])]
+	s := c.shards[c.slots.GetKeyOwner(arguments[1])]
 	reply, err := (&commandtest.Connection{Store: s.store}).Execute(arguments...)
 	if refusal, isRefusal := errors.AsType[*command.ChannelError](err); isRefusal {
 		return "-CHANNEL " + string(refusal.Stop)
@@ -217,7 +223,7 @@ func (c *cluster) expectBalances(expected ...int64) {
 }
 
 func (c *cluster) readChannels(index int) channel.State {
-	state, err := command.ReadChannels(c.shards[index].store)
+	state, err := command.ReadChannels(c.shards[index].store, index)
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -231,13 +237,18 @@ func (c *cluster) readEnds(destination int) (channel.Outbound, channel.Inbound) 
 
 // repair gives each end of the channel from shard 0 to destination what it has lost, twice.
 func (c *cluster) repair(destination int) (overdrafts []string) {
-	outbound, inbound := c.readEnds(destination)
+	return c.repairChannel(0, destination)
+}
+
+func (c *cluster) repairChannel(source, destination int) (overdrafts []string) {
+	id := channel.ID{Source: source, Destination: destination}
+	outbound, inbound := c.readChannels(source).FindOutbound(id), c.readChannels(destination).FindInbound(id)
 	for range 2 {
-		for _, batch := range c.readJournal(0, outbound.ID, inbound.Confirmed) {
-			c.commitRepair(destination, command.NewReplayCall, outbound.ID, batch)
+		for _, batch := range c.readJournal(source, id, inbound.Confirmed) {
+			c.commitRepair(destination, command.NewReplayCall, id, batch)
 		}
-		for _, batch := range c.readJournal(destination, outbound.ID, outbound.Settled.Number) {
-			overdrafts = append(overdrafts, c.commitRepair(0, command.NewRestoreCall, outbound.ID, batch).Overdrafts...)
+		for _, batch := range c.readJournal(destination, id, outbound.Settled.Number) {
+			overdrafts = append(overdrafts, c.commitRepair(source, command.NewRestoreCall, id, batch).Overdrafts...)
 		}
 	}
 	return overdrafts

@@ -194,7 +194,9 @@ func (s *sender) send(maxCount int) {
 	d.lastSerial++
 	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number}), s.sentCount+count
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
-	d.options.Effects.Send(channel.Delivery{Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch, Previous: previous, Entries: entries})
+	d.options.Effects.Send(channel.Delivery{
+		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch, CededSlots: d.cededSlots, Previous: previous, Entries: entries,
+	})
 }
 
 func (s *sender) load() {
@@ -256,6 +258,9 @@ func (s *sender) settle() {
 		if s.isSettling = false; result == nil {
 			s.retrySettlement(receipt, s.dispatcher.now+settlementDelay)
 			return
+		}
+		if s.moveWaits(result.Moves); result.NeedsSurvey {
+			s.dispatcher.survey()
 		}
 		head := result.Heads[0]
 		if settled := min(head.Settled.Number, receipt.Applied.Number); head.Stop == "" && settled > s.verifiedNumber {

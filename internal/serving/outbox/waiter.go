@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/serving/command"
 )
@@ -37,6 +38,11 @@ func (w wait) decide(outcome command.Outcome) {
 		return
 	}
 	w.ticket.IsDecided, w.ticket.Outcome = true, outcome
+	w.end()
+}
+
+// end leaves the ticket as it is. It must be called once at most.
+func (w wait) end() {
 	if w.waiter.undecidedCount--; w.waiter.undecidedCount == 0 {
 		w.waiter.finish()
 	}
@@ -63,8 +69,8 @@ func (d *Dispatcher) Await(waiter *Waiter) {
 		}
 		if waiter.undecidedCount++; added.ticket.Group != 0 {
 			d.groupWaits[added.ticket.Group] = append(d.groupWaits[added.ticket.Group], added)
-		} else if s := d.getSender(added.ticket.Destination); !s.resolveWait(added) {
-			s.waits = slices.Insert(s.waits, s.countWaitsUpTo(added.number), added)
+		} else {
+			d.getSender(added.ticket.Destination).addWait(added)
 		}
 	}
 	if waiter.undecidedCount--; waiter.undecidedCount == 0 {
@@ -101,9 +107,35 @@ func (d *Dispatcher) dropGroupWaits(group uint64, waiter *Waiter) {
 
 func (d *Dispatcher) finishGroup(finished command.FinishedGroup) {
 	for _, w := range d.groupWaits[finished.Group] {
-		w.decide(finished.Outcome)
+		if finished.IsForeign {
+			w.end()
+		} else {
+			w.decide(finished.Outcome)
+		}
 	}
 	delete(d.groupWaits, finished.Group)
+}
+
+func (s *sender) addWait(added wait) {
+	if !s.resolveWait(added) {
+		s.waits = slices.Insert(s.waits, s.countWaitsUpTo(added.number), added)
+	}
+}
+
+// moveWaits takes the result of a settlement.
+func (s *sender) moveWaits(moves []command.Move) {
+	for _, move := range moves {
+		first, end := s.countWaitsUpTo(move.FromNumber-1), s.countWaitsUpTo(move.FromNumber)
+		moved := slices.Clone(s.waits[first:end])
+		s.waits = slices.Delete(s.waits, first, end)
+		for _, w := range moved {
+			if w.number = move.ToNumber; w.number == 0 {
+				w.end()
+			} else {
+				s.dispatcher.getSender(move.ToDestination).addWait(w)
+			}
+		}
+	}
 }
 
 func (s *sender) countWaitsUpTo(number uint64) int {
@@ -130,10 +162,10 @@ func (s *sender) resolveWait(w wait) bool {
 		return false
 	}
 	reason := s.verified.Rejected.FindReason(number)
-	if reason != 0 && number > s.head.Settled.Number {
+	if reason == channel.ReasonMoved || reason != 0 && number > s.head.Settled.Number {
 		return false
 	}
-	if _, isBlocked := slices.BinarySearch(s.verified.Blocked, number); isBlocked || reason != 0 && number <= s.head.LastBlocked {
+	if s.verified.IsBlocked(number) || reason != 0 && number <= s.head.LastBlocked {
 		return false // Its amount may be blocked, which only a retry can tell.
 	}
 	w.decide(command.Outcome{Reason: reason, CreditToken: gtid.Token{Shard: s.id.Destination, GTID: s.verified.CreditedAt}})

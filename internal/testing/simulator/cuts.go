@@ -118,7 +118,7 @@ func (l *ledger) readLastCut() (cut []shardState) {
 }
 
 func (s *simulation) readChannelsAt(position gtid.Position) channel.State {
-	channels, err := command.ReadChannels(s.findDatabase(position))
+	channels, err := command.ReadChannels(s.findDatabase(position), s.clusterShard.shardIndex)
 	if err != nil {
 		panic(err)
 	}

@@ -33,7 +33,7 @@ func (s *server) getTerm(epoch gtid.Epoch) *term {
 	s.endTerm()
 	t := &term{server: s, epoch: epoch, ledAt: s.now}
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{
-		Shard: s.clusterShard.shardIndex, Epoch: epoch, GetShardCount: func() int { return s.getSlots().ShardCount() }, Effects: t,
+		Shard: s.clusterShard.shardIndex, Epoch: epoch, GetSlots: s.getSlots, Effects: t,
 		GetPublishedEpoch: s.getPublishedEpoch,
 	})
 	s.term = t

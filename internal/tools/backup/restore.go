@@ -94,7 +94,8 @@ func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	r := &restorer{
-		Plan: p, directory: directory, staging: datadir.Layout{FS: options.FS, Path: directory.StagingPath()},
+		shard: options.Shard,
+		Plan:  p, directory: directory, staging: datadir.Layout{FS: options.FS, Path: directory.StagingPath()},
 		progress: progress, memoryBudget: memoryBudget, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 	}
 	// The source may have had later epochs than its archive shows, and a token
@@ -119,6 +120,7 @@ type restorer struct {
 	directory    *datadir.Directory
 	staging      datadir.Layout
 	progress     restoreProgress
+	shard        int
 	memoryBudget int64
 	logger       *slog.Logger
 }
@@ -194,7 +196,7 @@ func (r *restorer) stageLog(ctx context.Context) (result Result, err error) {
 	if err := r.replayLog(ctx, engine); err != nil {
 		return Result{}, err
 	}
-	if r.progress.Channels, err = command.ReadChannels(engine); err != nil {
+	if r.progress.Channels, err = command.ReadChannels(engine, r.shard); err != nil {
 		return Result{}, err
 	}
 	state, err := engine.NewSnapshot()

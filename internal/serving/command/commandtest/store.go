@@ -43,6 +43,7 @@ type Store struct {
 	records     map[string]bool
 	borrowed    [][]byte
 	interpreter *command.Interpreter
+	shard       int
 }
 
 // NewStore returns an empty store of shard 0 whose first transaction is 1:2.
@@ -57,6 +58,7 @@ func NewStore() *Store {
 
 // Configure replaces the interpreter, as a restart with other settings does.
 func (s *Store) Configure(settings command.Settings) {
+	s.shard = settings.Shard
 	s.interpreter = command.NewInterpreter(settings)
 }
 
@@ -76,7 +78,7 @@ func (s *Store) ExecuteCall(call *command.Call) error {
 	s.Writes.Reset()
 	s.undo = nil
 	if !call.IsWrite() {
-		return command.ExecuteRead(call, s, new(resp.Writer))
+		return command.ExecuteRead(call, s.shard, s, new(resp.Writer))
 	}
 	defer s.finishFrame()
 	return s.interpreter.Execute(call, nil, s, new(resp.Writer))
@@ -131,7 +133,7 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	case c.call.RequiresPrimary():
 		err = store.interpreter.Execute(&c.call, nil, store, &reply)
 	default:
-		err = command.ExecuteRead(&c.call, store, &reply)
+		err = command.ExecuteRead(&c.call, store.shard, store, &reply)
 	}
 	store.finishFrame()
 	return string(reply.Buffer), err
