@@ -372,7 +372,7 @@ func ExecuteRead(reader command.Reader, arguments ...string) string {
 		call.AppendArgument([]byte(argument))
 	}
 	if new(command.Session).Prepare(&call, &reply) {
-		if err := command.ExecuteRead(&call, reader, &reply); err != nil {
+		if err := command.ExecuteRead(&call, 0, reader, &reply); err != nil {
 			reply.WriteError(err.Error())
 		}
 	}
