@@ -129,6 +129,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&c.options.PoolCount, "pools", 50, "`number` of go-redis clients, each with a default pool")
 	flags.IntVar(&c.options.CheckInterval, "check-interval", 1, "read back every `N`th payment; balances always cover all")
 	flags.BoolVar(&c.options.HasTimeOrderedIDs, "uuidv7", false, "end each payment key in a UUIDv7, as the setting payment_ids: uuidv7 requires")
+	flags.BoolVar(&c.options.HasAccounts, "ledger", false, "pay between accounts with statements instead of plain balances; needs a cluster without an earlier run")
 	flags.BoolVar(&c.options.AllowsExpiry, "allow-expiry", false, "accept payments that have expired, and do not check stored tokens")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report, with its time series, to `file`")
 	command.MarkFlagsRequiredTogether("host", "subnet")

@@ -72,6 +72,8 @@ type Options struct {
 	IsCold bool
 	// HasTimeOrderedIDs ends each payment key in a UUIDv7.
 	HasTimeOrderedIDs bool
+	// HasAccounts pays between accounts, which keep statements, instead of plain balances.
+	HasAccounts bool
 	// AllowsExpiry accepts a payment whose record has expired if a retry is
 	// refused. The tokens of the stored records are then not checked.
 	AllowsExpiry bool

@@ -43,6 +43,7 @@ type ledger struct {
 	formatID      func(*load.Payment) string
 	checkInterval uint64
 	allowsExpiry  bool
+	hasAccounts   bool
 	// Unless customers is nil, it replaces hashTag, and shardNumber is this ledger's index in it.
 	customers   *customers
 	shardNumber int
@@ -70,6 +71,7 @@ func newLedger(clusterClient *client.Client, hashTag string, seed uint64, option
 		hashTag:       hashTag,
 		workload:      workload,
 		allowsExpiry:  options.AllowsExpiry,
+		hasAccounts:   options.HasAccounts,
 		checkInterval: uint64(options.CheckInterval),
 	}
 }
@@ -107,6 +109,13 @@ func hashToken(index uint64, id gtid.GTID) uint64 {
 }
 
 func (l *ledger) prepare(ctx context.Context) error {
+	if err := l.openBalances(ctx); err != nil || !l.hasAccounts {
+		return err
+	}
+	return forEachRange(ctx, l.workload.AccountCount(), keysPerRequest, l.convertBalances)
+}
+
+func (l *ledger) openBalances(ctx context.Context) error {
 	balance := strconv.FormatInt(load.OpeningBalance, 10)
 	return forEachRange(ctx, l.workload.AccountCount(), keysPerRequest, func(ctx context.Context, first, end int) error {
 		if l.customers != nil { // A read may be sent twice, and so may SETNX.
@@ -308,6 +317,11 @@ func (l *ledger) checkBalances(ctx context.Context, sentCount uint64) error {
 		balances = l.customers.balances[l.shardNumber]
 	} else {
 		balances = l.workload.ComputeBalances(sentCount)
+	}
+	if l.hasAccounts && !l.allowsExpiry {
+		if err := l.checkStatements(ctx, balances); err != nil {
+			return err
+		}
 	}
 	return forEachRange(ctx, len(balances), keysPerRequest, func(ctx context.Context, first, end int) error {
 		actual, err := l.readBalances(ctx, first, end)

@@ -49,7 +49,7 @@ func (f *statementFixture) addPayments(count int) {
 	for range count {
 		f.Store.SetTime(f.Store.Now.Latest.Add(time.Duration(f.random.IntN(3)*f.random.IntN(500)) * time.Millisecond))
 		index, other := len(f.lines), []string{"{a}y", "{b}z"}[f.random.IntN(2)]
-		id := []string{fmt.Sprint(index), fmt.Sprintf("%0100d", index), fmt.Sprintf("0190abcd-0000-4000-8000-%012x", index), fmt.Sprintf("0190ABCD-0000-4000-8000-%012x", index)}[f.random.IntN(4)]
+		id := []string{fmt.Sprint(index), fmt.Sprintf("%0100d", index), fmt.Sprintf("%032x", index), fmt.Sprintf("%031x", index), fmt.Sprintf("0190abcd-0000-4000-8000-%012x", index), fmt.Sprintf("0190ABCD-0000-4000-8000-%012x", index)}[f.random.IntN(6)]
 		line := expectedLine{key: "{a}" + id, counterparty: other, memo: fmt.Sprint("m", index), amount: -1 - f.random.Int64N(1000), timeMs: f.Store.Now.Latest.UnixMilli()}
 		from, to := "{a}x", other
 		if f.random.IntN(2) == 0 {

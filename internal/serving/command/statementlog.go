@@ -17,7 +17,7 @@ import (
 // cleared, and the account refers to one root for each bit of its page count. Any page is thus at most log2(count)
 // reads away, a write reads nothing, and every reference points to an older page, which expires first.
 //
-//	line:    uvarint (milliseconds since the previous line << 2 | lineKind), varint amount, then the payment_key of a reference
+//	line:    uvarint (milliseconds since the previous line << 3 | lineKind), varint amount, then the payment_key of a reference
 //	page:    reservedPrefix, 'p', account, UUIDv7 of (time, position) -> kindStatement, 0, GTID, balance, references, lines
 //	details: reservedPrefix, 'l', account, UUIDv7 of (time, position) -> kindStatement, 0, GTID, payment_key, counterparty, memo bytes
 //	position: page number << 8 | the line's offset in that page
@@ -36,15 +36,18 @@ type lineKind uint8
 const (
 	// lineReference names a payment record in the account's slot, which has the counterparty and the memo.
 	lineReference lineKind = iota
-	// linePackedReference is the same, with the UUID that ends the key as 16 bytes.
-	linePackedReference
+	// These two are the same, with the UUID or the 32 hexadecimal digits that end the key as 16 bytes.
+	lineUUIDReference
+	lineHexReference
 	// lineDetached has a record of details, because a split may take the payment's record to another shard.
 	lineDetached
 	// lineOpening is the balance of a converted account. Nothing is known of the time before it.
 	lineOpening
 
-	lineKindBits = 2
+	lineKindBits = 3
 )
+
+func (k lineKind) isReference() bool { return k <= lineHexReference }
 
 // statementHead is the part of a statement that is in the account.
 type statementHead struct {
@@ -79,14 +82,14 @@ func (e *execution) addLineAt(key []byte, target *account, kind lineKind, amount
 		elapsedMs = timeMs - head.lastTimeMs
 	}
 	var uuid [uuidSize]byte
-	if kind == lineReference && packUUID(&uuid, paymentKey) {
-		kind, paymentKey = linePackedReference, paymentKey[:len(paymentKey)-uuidTextSize]
+	if kind == lineReference {
+		kind, paymentKey = packID(&uuid, paymentKey)
 	}
 	tail := binary.AppendVarint(binary.AppendUvarint(append(e.tailBuffer[:0], head.tail...), uint64(elapsedMs)<<lineKindBits|uint64(kind)), amount)
-	if kind == lineReference || kind == linePackedReference {
+	if kind.isReference() {
 		tail = appendAccount(tail, paymentKey, key)
 	}
-	if kind == linePackedReference {
+	if kind == lineUUIDReference || kind == lineHexReference {
 		tail = append(tail, uuid[:]...)
 	}
 	e.tailBuffer, head.tail, head.lastTimeMs = tail, tail, timeMs
@@ -166,22 +169,31 @@ func appendUUID(buffer, uuid []byte) []byte {
 	return buffer[:len(buffer)-1]
 }
 
-// packUUID reports whether key ends in the text that appendUUID gives for uuid, which it sets.
-func packUUID(uuid *[uuidSize]byte, key []byte) bool {
-	if len(key) < uuidTextSize {
-		return false
+// packID sets id to the bytes whose text ends key, if there are any, and returns the kind of that text and what precedes it.
+func packID(id *[uuidSize]byte, key []byte) (kind lineKind, prefix []byte) {
+	offsets, text := &hexDigitOffsets, key[max(len(key)-2*uuidSize, 0):]
+	if kind = lineHexReference; len(key) >= uuidTextSize && text[4] == '-' && text[9] == '-' && text[14] == '-' && text[19] == '-' {
+		kind, offsets, text = lineUUIDReference, &uuidDigitOffsets, key[len(key)-uuidTextSize:]
 	}
-	text := (*[uuidTextSize]byte)(key[len(key)-uuidTextSize:])
-	if text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
-		return false
+	if len(text) < 2*uuidSize {
+		return lineReference, key
 	}
 	var allDigits byte
-	for index, offset := range [uuidSize]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
+	for index, offset := range offsets {
 		high, low := lowerHexValues[text[offset]], lowerHexValues[text[offset+1]]
-		uuid[index], allDigits = high<<4|low, allDigits|high|low
+		id[index], allDigits = high<<4|low, allDigits|high|low
 	}
-	return allDigits < 16
+	if allDigits > 0xf {
+		return lineReference, key
+	}
+	return kind, key[:len(key)-len(text)]
 }
+
+// These hold the offset of each byte's two digits.
+var (
+	uuidDigitOffsets = [uuidSize]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
+	hexDigitOffsets  = [uuidSize]uint8{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30}
+)
 
 // lowerHexValues holds the value of each lower-case hexadecimal digit, and 0xff for other bytes.
 var lowerHexValues = func() (values [256]byte) {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -72,10 +73,13 @@ func (r *statementReader) decodeLines(encoded []byte, page pageReference, balanc
 		line := statementLine{position: page.number<<positionOffsetBits | uint64(len(encoded)-len(input.remaining))}
 		header := input.readUvarint()
 		line.kind, line.timeMs, line.amount = lineKind(header&(1<<lineKindBits-1)), int64(header>>lineKindBits), input.readVarint()
-		if line.kind == lineReference || line.kind == linePackedReference {
+		if line.kind.isReference() {
 			line.recordKey = input.readAccount(r.key)
 		}
-		if line.kind == linePackedReference {
+		if line.kind == lineHexReference {
+			line.recordKey = hex.AppendEncode(line.recordKey, input.readFixed(uuidSize))
+		}
+		if line.kind == lineUUIDReference {
 			if uuid := input.readFixed(uuidSize); input.err == nil {
 				line.recordKey = appendUUID(line.recordKey, uuid)
 			}
