@@ -78,8 +78,8 @@ func TestShedderRefusesOnlyLastingOverload(t *testing.T) {
 
 func TestShedderStaggersRefusalsAndRecovers(t *testing.T) {
 	s, now := new(Shedder), time.Hour
-	if refusals := reportLate(s, &now, GracePeriod+RefusalDuration/2-10*time.Millisecond, describeOneOfEight); len(refusals) != 4 {
-		t.Errorf("refusals=%v, expected 4 of 8 connections in half of a refusal's duration", refusals)
+	if refusals := reportLate(s, &now, GracePeriod+RefusalDuration-10*time.Millisecond, describeOneOfEight); len(refusals) != 4 {
+		t.Errorf("refusals=%v, expected 4 of 8 connections within a refusal's duration", refusals)
 	}
 	now += MaxSharedDelay + recoveryPeriod
 	if refusals := reportLate(s, &now, GracePeriod, describeOneOfEight); len(refusals) > 0 {

@@ -27,7 +27,7 @@ type LateRequest struct {
 	MaxDelay time.Duration
 	// Progress is the result of Window.MeasureProgress.
 	Progress time.Duration
-	// ConnectionCount counts the account's connections that wait for their turn or are being refused.
+	// ConnectionCount counts the account's connections that wait for their turn.
 	ConnectionCount int
 }
 
@@ -58,7 +58,8 @@ func (s *Shedder) ShouldRefuse(now time.Duration, request LateRequest) bool {
 		return false
 	}
 	// Connections become late together. Refusing them together would leave the node idle for RefusalDuration.
+	// At this pace at most a third are being refused. Each also loses its backlog, so that suffices for any excess.
 	const maxCatchUp = 5 * time.Millisecond
-	s.nextRefusalAt = max(s.nextRefusalAt, now-maxCatchUp) + RefusalDuration/time.Duration(max(1, request.ConnectionCount))
+	s.nextRefusalAt = max(s.nextRefusalAt, now-maxCatchUp) + 2*RefusalDuration/time.Duration(max(1, request.ConnectionCount))
 	return true
 }

@@ -63,9 +63,10 @@ type Connection struct {
 	// Context ends when the server stops or the connection is aborted.
 	Context context.Context
 	// Call is the request being read or handled. It is nil while the connection waits for one.
-	Call   *command.Call
-	Quota  Quota
-	Output Output
+	Call    *command.Call
+	Quota   Quota
+	Output  Output
+	Backlog Backlog
 
 	handler Handler
 	cancel  context.CancelFunc
@@ -90,7 +91,7 @@ var callPool = sync.Pool{New: func() any { return new(command.Call) }}
 
 // Open must be called on the task of socket, and be followed by Close.
 func (c *Connection) Open(ctx context.Context, socket *eventloop.Socket, handler Handler, options Options) {
-	c.Socket, c.Transport, c.handler = socket, socket, handler
+	c.Socket, c.Transport, c.handler, c.Backlog.socket = socket, socket, handler, socket
 	if options.TLS != nil {
 		c.Transport = tls.Server(socket, options.TLS)
 	}

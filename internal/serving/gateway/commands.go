@@ -11,7 +11,6 @@ import (
 	"strings"
 	"unique"
 
-	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
@@ -120,8 +119,7 @@ func (s *session) Authenticate(user, password string) bool {
 	default:
 		s.setIdentity(user, password)
 		s.isAuthenticated = true
-		lane, _ := s.gateway.lanes.LoadOrStore(cmp.Or(user, "default"), new(eventloop.Lane))
-		s.socket.SetLane(lane.(*eventloop.Lane))
+		s.selectShare(cmp.Or(user, "default"))
 	}
 	return err == nil
 }

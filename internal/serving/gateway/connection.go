@@ -51,7 +51,7 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 	c := &connection{gateway: g}
 	c.Open(ctx, socket, c, frontend.Options{Loop: g.loop, Memory: g.memory, TLS: g.TLS})
 	c.pipeline = pipeline{upstreams: g.upstreams, memory: g.memory, quota: &c.Quota, output: &c.Output, requestTimeout: g.RequestTimeout, progressed: wakeup.New()}
-	c.session = session{gateway: g, socket: socket, transport: c.Transport, pipeline: &c.pipeline}
+	c.session = session{gateway: g, socket: socket, transport: c.Transport, pipeline: &c.pipeline, backlog: &c.Backlog}
 	c.session.initialize()
 	return c
 }
@@ -177,6 +177,8 @@ func (c *connection) recordArrival(followsPause bool) (startsBurst bool) {
 	if s.receivedAt = time.Now(); followsPause && c.IsBetweenRequests() && !c.Output.HasUnsent() {
 		s.pauseIndex++
 	}
+	s.hasNewInput = true
+	c.Backlog.RecordRead(c.gateway.memory.ConvertToUptime(s.receivedAt))
 	if startsBurst = followsPause && c.IsBetweenRequests() && s.receivedAt.Sub(c.backlogReadAt) >= burstDuration; startsBurst {
 		s.burstIndex, c.backlogReadAt = s.burstIndex+1, time.Time{}
 	} else if !c.backlogReadAt.IsZero() {

@@ -80,8 +80,7 @@ type gateway struct {
 	acceptedCount atomic.Int64
 	logLimiter    rate.Sometimes
 	busy          busyList
-	// lanes maps the name of each account that has authenticated to its *eventloop.Lane.
-	lanes sync.Map
+	shares        *shareTable
 }
 
 // Serve serves the clients of a TCP listener until ctx ends, or the first contact with the
@@ -100,7 +99,7 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 	defer checking.Wait()
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	g := &gateway{
+	g := &gateway{shares: newShareTable(),
 		Options:       options,
 		logLimiter:    rate.Sometimes{Interval: time.Second},
 		loop:          eventloop.Start(poller),

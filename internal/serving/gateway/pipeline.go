@@ -93,9 +93,7 @@ func (p *pipeline) add(added *operation) {
 	if !added.isKeyless {
 		state.batch.add(added)
 	}
-	if reply := added.GetOverloadReply(); reply != nil {
-		added.RefuseForOverload(reply)
-		p.finishLocked(added)
+	if p.refuseExcessLocked(added) {
 		p.advanceLocked()
 	} else if added.receivedAt.Before(state.backlogRefusedUntil) || added.IsSkipped() {
 		state.batch.skipRest()
@@ -220,24 +218,6 @@ func (p *pipeline) handleReply(answered *operation) {
 		p.refuseUnsentLocked(answered)
 	}
 	p.advanceLocked()
-}
-
-// refuseUnsentLocked extends the overload of refused to the client's waiting operations for that shard, which are all later.
-func (p *pipeline) refuseUnsentLocked(refused *operation) {
-	state, reply := &p.shards[refused.shard], refused.GetOverloadReply()
-	if reply == nil {
-		return
-	}
-	if state.batch.overloadedAt.IsZero() {
-		state.batch.overloadedAt = refused.receivedAt
-	}
-	for _, unsent := range state.unsent {
-		if !unsent.isFinished {
-			unsent.RefuseForOverload(reply)
-			p.finishLocked(unsent)
-		}
-	}
-	state.unsent = state.unsent[:min(1, len(state.unsent))] // advanceLocked takes the shard off waitingShards.
 }
 
 // recordProgressLocked restarts the timeouts of the operations that wait behind answered.

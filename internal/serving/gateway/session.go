@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/handshake"
 )
 
@@ -22,6 +23,8 @@ type session struct {
 	socket    *eventloop.Socket
 	transport net.Conn
 	pipeline  *pipeline
+	backlog   *frontend.Backlog
+	share     *share
 
 	// call is the request being handled, which arrived at receivedAt.
 	call       *command.Call
@@ -30,6 +33,8 @@ type session struct {
 	burstIndex uint64
 	// pauseIndex changes whenever the gateway has read all complete requests, and written all known replies.
 	pauseIndex uint64
+	// hasNewInput is set from a read until its first operation with a key.
+	hasNewInput bool
 	// isShuttingDown makes every operation fail.
 	isShuttingDown bool
 
@@ -53,6 +58,7 @@ func (s *session) initialize() {
 	s.Client = handshake.Client{Server: s, Replies: &s.replies, ID: s.gateway.acceptedCount.Add(1)}
 	s.replies.Version = resp.Version2
 	s.setIdentity("", "")
+	s.selectShare("")
 	s.isAuthenticated = !s.gateway.RequiresAuthentication
 }
 
@@ -170,6 +176,9 @@ func (s *session) addOperation(added *operation) {
 		added.Abandon(errorcode.Unavailable, errShutdown.Error())
 	default:
 		added.identity, added.receivedAt, added.burstIndex, added.pauseIndex = s.identity, s.receivedAt, s.burstIndex, s.pauseIndex
+		if s.hasNewInput && !added.isKeyless {
+			s.hasNewInput, added.isExcess = false, s.shouldShed(added.shard)
+		}
 		s.pipeline.add(added)
 		return
 	}

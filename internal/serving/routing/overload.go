@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"example.com/cascade/internal/model/errorcode"
 )
@@ -62,4 +63,14 @@ func (q *queue) refuseUnsentLocked() (finished []*Request) {
 		}
 	}
 	return finished
+}
+
+// CountBacklog returns the number of unsent requests if the primary is taking requests, and otherwise 0.
+func (s *Stream) CountBacklog() int {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	if a := s.queue.attempt; a != nil && a.canSend() && (a.hasReplied || time.Since(a.waitingSince) < stallDuration) {
+		return len(s.queue.requests) - a.sentCount
+	}
+	return 0
 }

@@ -76,7 +76,7 @@ func bindSession(run func(*session, [][]byte)) func(*connection, [][]byte) {
 func runResume(c *connection, _ [][]byte) {
 	c.pipeline.flush()
 	c.pipeline.stream.Resume()
-	c.pipeline.admission.endRefusal()
+	c.pipeline.admission.refusal = nil
 	if c.Context.Err() != nil {
 		c.pipeline.stream.RefuseBurst() // The rest of an aborted connection's input must not execute.
 	}

@@ -100,7 +100,6 @@ func (c *connection) finish(cause error) {
 		c.server.connections.primaryBoundCount.Add(-1)
 	}
 	c.Call = nil
-	c.pipeline.admission.endRefusal()
 	c.session.reset()
 	c.Quota.ReleaseWatches()
 	if c.Output.WaitUntilIdle(); !errors.Is(cause, io.EOF) && c.Context.Err() == nil {

@@ -106,8 +106,8 @@ func startServices(t testing.TB, executor *executor.Executor, server *Server, li
 			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no overcommit", used)
 		}
 		for name, share := range server.scheduler.shares {
-			if size, count := share.data.pendingSize.Load()+share.pipelinedPayment.pendingSize.Load(), share.refusingCount.Load(); size != 0 || count != 0 {
-				t.Errorf("after shutdown: account=%q has pending_size=%d and refusing_count=%d, expected 0", name, size, count)
+			if size := share.data.pendingSize.Load() + share.pipelinedPayment.pendingSize.Load(); size != 0 {
+				t.Errorf("after shutdown: account=%q has pending_size=%d, expected 0", name, size)
 			}
 		}
 	}

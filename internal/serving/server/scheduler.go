@@ -1,7 +1,9 @@
 package server
 
 import (
+	"iter"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +58,7 @@ func (c *trafficClass) startPool(minCount, maxCount int) *trafficClass {
 // The window also shrinks when a disk or link becomes slow, which must not hold up a load below capacity.
 func (c *trafficClass) getLimit() int64 {
 	limit := c.share.getWindowSize()
-	if limit < minSaturatingSize && !c.wasPausedSince(max(0, time.Duration(c.share.activeAt.Load())-saturationPeriod)) {
+	if limit < minSaturatingSize && !c.wasPausedSince(max(0, c.share.activity.GetTime()-saturationPeriod)) {
 		limit = minSaturatingSize
 	}
 	return min(c.maxPendingSize, limit)
@@ -98,6 +100,7 @@ type scheduler struct {
 	handshake *trafficClass
 	// shares does not change. The name "" stands for the clients without an account.
 	shares       map[string]*share
+	activities   iter.Seq[*fairshare.Activity]
 	window       *fairshare.Window
 	getUptime    func() time.Duration
 	isServing    func() bool
@@ -109,9 +112,12 @@ func newScheduler(server *Server) *scheduler {
 		handshake: new(trafficClass).startPool(1, max(1, runtime.GOMAXPROCS(0)/8)),
 		shares:    map[string]*share{}, window: fairshare.NewWindow(), getUptime: server.memory.GetUptime, isServing: server.executor.IsServing,
 	}
+	var activities []*fairshare.Activity
 	for _, account := range append(config.Accounts{{}}, server.options.Users...) {
 		s.shares[account.Name] = newShare(s, account, server.metrics.getShareMetrics(account.Name))
+		activities = append(activities, &s.shares[account.Name].activity)
 	}
+	s.activities = slices.Values(activities)
 	return s
 }
 
@@ -131,7 +137,7 @@ type permit struct {
 	// class is nil while the connection holds no permit.
 	class    *trafficClass
 	isInPool bool
-	// hasQueued is set from a wait in the pool until takeQueued.
+	// hasQueued is set from a wait for a worker until takeQueued.
 	hasQueued bool
 	// requestCount counts the data requests since the last release.
 	requestCount int
@@ -176,7 +182,7 @@ func (p *permit) acquire(class *trafficClass, mayBlock bool) {
 	}
 }
 
-// takeQueued reports whether the connection has waited in a pool since the last call.
+// takeQueued reports whether the connection has waited for a worker since the last call.
 func (p *permit) takeQueued() (hasQueued bool) {
 	hasQueued, p.hasQueued = p.hasQueued, false
 	return hasQueued

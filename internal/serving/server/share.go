@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,14 +14,8 @@ import (
 	"example.com/cascade/internal/serving/fairshare"
 )
 
-const (
-	// Windows follow the latency while another account has sent a request within windowSharingPeriod,
-	// and requests are late after fairshare.MaxSharedDelay while one has within delaySharingPeriod.
-	windowSharingPeriod = 10 * time.Second
-	delaySharingPeriod  = time.Second
-	// activityInterval is the resolution of both.
-	activityInterval = 50 * time.Millisecond
-)
+// Windows follow the latency while another account has sent a request within windowSharingPeriod.
+const windowSharingPeriod = 10 * time.Second
 
 // share is one account's part of the node. Its connections queue only behind each other.
 type share struct {
@@ -30,9 +23,10 @@ type share struct {
 	// lane has the account's priority as its weight.
 	lane eventloop.Lane
 	// limiter is nil unless the account has a rate_limit.
-	limiter *rate.Limiter
-	shedder fairshare.Shedder
-	metrics shareMetrics
+	limiter  *rate.Limiter
+	activity fairshare.Activity
+	shedder  fairshare.Shedder
+	metrics  shareMetrics
 
 	// local requests read no data, and data requests are the reads and writes other than payments.
 	local, data      *trafficClass
@@ -42,11 +36,6 @@ type share struct {
 	singlePayment *trafficClass
 	// diskTurn lets one connection at a time wait for the node's limit on disk reads, so that accounts alternate there.
 	diskTurn sync.Mutex
-
-	// activeAt is the uptime of a recent data request, and otherActiveAt that of another account's. Both are 0 before the first.
-	activeAt, otherActiveAt atomic.Int64
-	// refusingCount counts the connections that are being refused.
-	refusingCount atomic.Int64
 }
 
 type shareMetrics struct {
@@ -66,37 +55,11 @@ func newShare(owner *scheduler, account config.Account, metrics shareMetrics) *s
 	return s
 }
 
-// recordActivity follows a data request at uptime now.
-func (s *share) recordActivity(now time.Duration) {
-	if activeAt := s.activeAt.Load(); activeAt != 0 && now-time.Duration(activeAt) < activityInterval {
-		return
-	}
-	s.activeAt.Store(max(1, int64(now)))
-	for _, other := range s.scheduler.shares {
-		if other != s {
-			other.otherActiveAt.Store(max(1, int64(now)))
-		}
-	}
-}
-
-// hasCompetitor reports whether another account has sent a request within period before this one's last.
-func (s *share) hasCompetitor(period time.Duration) bool {
-	otherActiveAt := s.otherActiveAt.Load()
-	return otherActiveAt != 0 && time.Duration(s.activeAt.Load()-otherActiveAt) < period
-}
-
 // getWindowSize returns the bytes that one class may have pending. A node that does not
 // execute holds as many as it can, so that they are ready when it has won an election.
 func (s *share) getWindowSize() int64 {
-	if !s.hasCompetitor(windowSharingPeriod) || !s.scheduler.isServing() {
+	if !s.activity.HasCompetitor(windowSharingPeriod) || !s.scheduler.isServing() {
 		return fairshare.MaxWindowSize
 	}
 	return int64(s.lane.Weight) * s.scheduler.window.GetSize()
-}
-
-func (s *share) getMaxDelay() time.Duration {
-	if s.hasCompetitor(delaySharingPeriod) {
-		return fairshare.MaxSharedDelay
-	}
-	return fairshare.MaxSoleDelay
 }

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/routing"
+	"example.com/cascade/internal/serving/routing/routingtest"
+)
+
+func TestNodeOverloadIsPassedOnInOrderAndNotRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isOverloaded atomic.Bool
+		var refusedCount atomic.Int64
+		f := newFixture(t)
+		f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+			if isOverloaded.Load() && strings.Contains(strings.Join(command, " "), "{a}") {
+				refusedCount.Add(1)
+				return string(routing.EncodeError(errorcode.FormatOverload("test")))
+			}
+			return handle(address, command)
+		})
+		f.startGateway(Options{}, routing.Identity{})
+		client := f.connect()
+		client.expectReplies("MSET {a}1 10 {a}2 0 {a}3 0", "+OK")
+		const first, second = "TRANSFER {a}p1 {a}1 {a}2 10", "TRANSFER {a}p2 {a}2 {a}3 10"
+		const uncertain, unavailable = "-UNCERTAIN cause=overload this attempt did nothing: test", "-UNAVAILABLE cause=overload this attempt did nothing: test"
+
+		isOverloaded.Store(true)
+		client.expectReplies(first+";ZRANGE {a}set 0 -1;DEL {a}1", uncertain+" "+unavailable+" "+unavailable)
+		isOverloaded.Store(false)
+		// The node would execute the rest of the pipeline, and decline it. Other shards and clients are not affected.
+		client.expectReplies(second+";EXISTS b", uncertain+" :0")
+		f.connect().expectReplies("GET {a}1", "$2 10")
+		if time.Sleep(burstDuration); refusedCount.Load() > 3 {
+			t.Errorf("refused_count=%d at the node, expected at most one for each of 3 requests", refusedCount.Load())
+		}
+		client.expectReplies(first, "*2 $2 ok")
+		client.expectReplies(second+";GET {a}3", "*2 $2 ok")
+	})
+}
+
+func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
+	const clientCount, roundCount, roundLength, roundInterval = 8, 70, 40, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+			if command[0] == "TRANSFER" {
+				time.Sleep(time.Millisecond) // A third of the offered rate.
+			}
+			return handle(address, command)
+		})
+		f.startGateway(Options{}, routing.Identity{})
+		f.connect().expectReplies("MSET {a}from 1000000 {a}to 0", "+OK")
+		var clients sync.WaitGroup
+		var paidCount, refusedCount atomic.Int64
+		for index := range clientCount {
+			client := f.connect()
+			clients.Go(func() {
+				for round := range roundCount {
+					payments := make([]string, roundLength)
+					for offset := range payments {
+						payments[offset] = fmt.Sprintf("TRANSFER {a}%d.%d.%d {a}from {a}to 1", index, round, offset)
+					}
+					client.send(strings.Join(payments, ";"))
+					time.Sleep(roundInterval)
+				}
+			})
+			clients.Go(func() {
+				replies := client.readReplies(roundCount * roundLength)
+				paidCount.Add(int64(strings.Count(replies, " ok ")))
+				refusedCount.Add(int64(strings.Count(replies, "-UNCERTAIN cause=overload")))
+			})
+		}
+		clients.Wait()
+		if refusedCount.Load() == 0 || paidCount.Load() < 4000 {
+			t.Errorf("paid_count=%d and refused_count=%d, expected at least 4000 and 1", paidCount.Load(), refusedCount.Load())
+		}
+	})
+}
