@@ -83,6 +83,17 @@ func (r *Replica) stopAtFork(parent string, message *tree.AppendMessage) (isEnd 
 	return isEnd
 }
 
+// handleSourceConflict replaces handleConflict for a node of the source, whose epochs are not this shard's. The log may
+// stem from a node that had missed an earlier forced failover of the source. After a later one, no snapshot would help.
+func (r *Replica) handleSourceConflict(request tree.Request, refusal tree.Refusal) {
+	if refusal.IsConfirmed && refusal.Epoch.Generation() == r.getEarliestStampEpoch().Generation() && r.awaitsFork() {
+		r.declareErrant(request, refusal)
+		return
+	}
+	r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of the source's node=%s conflicts with %s", request.Parent, request.Start)
+	r.upstream.RecordConflict()
+}
+
 // leaveSource follows a message for which stopAtFork has returned true. isVerified is that of its receipt.
 func (r *Replica) leaveSource(previous split.Phase, isVerified bool) {
 	r.upstream.CloseStreamsFrom(func(id string) bool {

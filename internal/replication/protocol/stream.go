@@ -103,8 +103,8 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 	case !isNeeded || refusal.Reason == tree.RefusalBehind || refusal.Reason == tree.RefusalFarBehind:
 	case request.Mode == tree.ModeCopy && request.TestedSequence == 0:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", request.Parent, refusal.Reason))
-	case refusal.Reason == tree.RefusalConflict && r.isSourceNode(request.Parent): // Its epochs say nothing about this shard.
-		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of the source's node=%s conflicts with %s", request.Parent, request.Start)
+	case refusal.Reason == tree.RefusalConflict && r.isSourceNode(request.Parent):
+		r.handleSourceConflict(request, refusal)
 	case refusal.Reason == tree.RefusalConflict:
 		r.handleConflict(request, refusal)
 	case refusal.Reason == tree.RefusalDuplicate:

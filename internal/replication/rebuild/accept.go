@@ -15,7 +15,7 @@ import (
 // ValidateForRebuild rejects storage that the node's own log, which ends at last, covers. A donor that has purged the next frame
 // has later storage. A voter takes any, since its only donor may be a candidate that can commit nothing without it (T6).
 func ValidateForRebuild(checkpoint gtid.Checkpoint, last gtid.GTID, state shard.DurableState, isVoter bool) error {
-	if err := checkFork(checkpoint, state); err != nil {
+	if err := CheckFork(checkpoint, state); err != nil {
 		return err
 	}
 	if position := checkpoint.Position(); !state.Errant && !isVoter && position.Compare(last) <= 0 {
@@ -27,7 +27,7 @@ func ValidateForRebuild(checkpoint gtid.Checkpoint, last gtid.GTID, state shard.
 // ValidateForReinstall rejects storage that the kept log cannot continue: storage from before the log's base, unless
 // snapshot.Fetch can advance it, or from a branch that a later epoch of the log has replaced. Installing it would cost the node its log.
 func ValidateForReinstall(checkpoint gtid.Checkpoint, directory *datadir.Directory) error {
-	if err := checkFork(checkpoint, directory.State()); err != nil {
+	if err := CheckFork(checkpoint, directory.State()); err != nil {
 		return err
 	}
 	log := openKeptLog(directory)
@@ -49,8 +49,8 @@ func ValidateForReinstall(checkpoint gtid.Checkpoint, directory *datadir.Directo
 	return nil
 }
 
-// checkFork rejects storage of a split's source that has passed the fork of the node's shard (H2).
-func checkFork(checkpoint gtid.Checkpoint, state shard.DurableState) error {
+// CheckFork rejects storage of a split's source that has passed the fork of the node's shard (H2).
+func CheckFork(checkpoint gtid.Checkpoint, state shard.DurableState) error {
 	if state.Election != nil && state.Election.Origin.GetSplitPhase(checkpoint) == split.PhaseForeign {
 		return fmt.Errorf("position=%s follows the fork of split=%s in the source's history", checkpoint.Position(), state.Election.Origin.SplitID)
 	}

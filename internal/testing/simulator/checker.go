@@ -118,6 +118,7 @@ func (c *checker) commit(id string, position gtid.Position) {
 			c.statistics["adopted_forged_frame"]++
 		}
 	}
+	c.observeSplitCommit(b.getLastCommitted())
 }
 
 // checkDurability checks the invariant from which P1 follows: the members whose
@@ -133,7 +134,8 @@ func (c *checker) checkDurability() {
 		isLacking := log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
 		return isLacking && c.lostCopy != lostCopy{member.ID, last}
 	})
-	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
+	// A child shard inherits its history, and holds it by its own rule from its first commit on.
+	if last.Sequence > 0 && len(c.configuration.AckSet) > 0 && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
 }

@@ -29,6 +29,8 @@ type cluster struct {
 	// lastHeardAt holds when a shard last got a message from each history of another.
 	lastHeardAt map[listener]time.Duration
 
+	// splits lists those that have started.
+	splits []*splitter
 	links  shardLinks
 	payers payers
 	// scripts holds the coroutine of each shard's faults and checks that has not ended.

@@ -33,7 +33,7 @@ func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, erro
 			t.Errorf("no seed reached %s", name)
 		}
 	}
-	if count := totals["blocked_cluster"] + totals["unmarked_rollback"] + totals["expired_journal"]; count > totals["seeds"]/5 {
+	if count := totals["blocked_cluster"] + totals["source_with_two_histories"] + totals["unmarked_rollback"] + totals["expired_journal"]; count > totals["seeds"]/5 {
 		t.Errorf("count=%d of seed_count=%d were blocked or ended early, expected at most a fifth", count, totals["seeds"])
 	}
 }

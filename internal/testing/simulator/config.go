@@ -26,6 +26,8 @@ var baseRules = []durability.Rule{durability.Majority, durability.CrossZone, dur
 // config holds what stays fixed during a run.
 type config struct {
 	voterCount, relayCount, readerCount int
+	// idPrefix starts the ID of each node.
+	idPrefix string
 	// hasRemoteVoter puts voter3 in another region, as cross_region needs.
 	hasRemoteVoter bool
 	// hasThreeRegions deals the voters out to voterRegions, of which the first is the primary region.
@@ -88,8 +90,8 @@ func (c config) listRules() []durability.Rule {
 // buildPlan spreads the voters over three zones, and puts relays under voters
 // and readers under relays, in another region.
 func (c config) buildPlan() shard.Plan {
-	plan := shard.Plan{Rule: c.rule, PreferredPrimary: "voter1", FormatVersion: c.formatVersion}
-	getID := func(role shard.Role, index int) string { return fmt.Sprintf("%s%d", role, index+1) }
+	plan := shard.Plan{Rule: c.rule, PreferredPrimary: c.idPrefix + "voter1", FormatVersion: c.formatVersion}
+	getID := func(role shard.Role, index int) string { return fmt.Sprintf("%s%s%d", c.idPrefix, role, index+1) }
 	addReplica := func(role shard.Role, index int, parent string) {
 		zone := 'd'
 		if c.hasDistantZones {

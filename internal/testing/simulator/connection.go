@@ -59,7 +59,7 @@ func (s *socket) sendAfter(delay time.Duration, deliver func()) {
 	if s.isClosed || s.peer.isClosed {
 		return
 	}
-	latency := delay + s.node.network.drawLatency(s.node.index, s.peer.node.index)
+	latency := delay + s.node.drawLatencyTo(s.peer.node)
 	if s.peer.inbox = append(s.peer.inbox, packet{s.node.now + latency, deliver}); len(s.peer.inbox) == 1 {
 		s.node.schedule(latency, s.peer.receive)
 	}
@@ -85,7 +85,7 @@ func (s *socket) receivePacket() {
 	switch {
 	case s.isClosed:
 		s.inbox = nil
-	case n.network.isCut(s.peer.node.index, n.index) || n.isPoweredOff:
+	case n.isCutFrom(s.peer.node) || n.isPoweredOff:
 		n.schedule(n.drawDuration(retransmitInterval/4, retransmitInterval), s.receive)
 	case n.process != nil && n.process.isPaused():
 		n.schedule(min(n.process.pausedUntil-n.now, retransmitInterval), s.receive)
@@ -109,7 +109,7 @@ func (p *process) OpenStream(id tree.StreamID, parent string, subscription tree.
 		p.tracef(p.id, "  stream=%d closed by parent=%s", id, parent)
 		p.replica.HandleStreamClosed(id)
 	}}
-	c.parent = socket{node: p.findNode(parent), peer: &c.child, receive: c.parent.receivePacket, reportClosed: func() {
+	c.parent = socket{node: p.findParent(parent), peer: &c.child, receive: c.parent.receivePacket, reportClosed: func() {
 		c.parent.process.replica.HandleDownstreamClosed(c.downstreamID)
 	}}
 	p.streams = append(p.streams, c)
@@ -117,7 +117,7 @@ func (p *process) OpenStream(id tree.StreamID, parent string, subscription tree.
 }
 
 func (p *process) acceptConnection(c *connection, subscription tree.Subscription) {
-	if !c.child.node.knowsPeer(p.id) || !p.authorizesSubscription(c) {
+	if child := c.child.node; child.simulation == p.simulation && !child.knowsPeer(p.id) || !p.authorizesSubscription(c) {
 		c.parent.close()
 		return
 	}

@@ -172,7 +172,7 @@ func (c *controller) observeShard() planner.Shard {
 func (c *controller) monitorShard() {
 	c.schedule(c.drawDuration(monitorInterval, 2*monitorInterval), c.monitorShard)
 	view := c.observeShard()
-	if !view.IsStoreCurrent() {
+	if !view.IsStoreCurrent() || !view.Layout.HasSlots() {
 		return
 	}
 	if layout := planner.AdmitCertificates(view); !layout.Equal(view.Layout) {

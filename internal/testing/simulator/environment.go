@@ -29,6 +29,9 @@ func newEnvironment(random *rand.Rand, trace io.Writer) *environment {
 	return &environment{random: random, trace: trace, statistics: Statistics{}}
 }
 
+// earlyEnd ends a run that has left the fault model, and names the statistic that counts it.
+type earlyEnd string
+
 // catchViolation calls run, and returns the first violation.
 func (e *environment) catchViolation(run func()) (err error) {
 	defer func() {
@@ -36,6 +39,8 @@ func (e *environment) catchViolation(run func()) (err error) {
 		case nil:
 		case unmarkedRollback:
 			e.statistics["unmarked_rollback"]++
+		case earlyEnd:
+			e.statistics[string(recovered)]++
 		case *ViolationError:
 			err = recovered
 		default:

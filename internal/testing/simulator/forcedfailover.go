@@ -37,6 +37,9 @@ func (c *controller) submitRecovery(request adminapi.Request) {
 
 // startRecovery starts `cascade force-failover` or `cascade recover-store`, unless the planner refuses it.
 func (c *controller) startRecovery(request adminapi.Request) {
+	if c.isUnforkedChild() {
+		return
+	}
 	view := c.observeShard()
 	plan, err := c.planRecovery(request, view)
 	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(view) {
@@ -154,6 +157,7 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 
 // replaceShard stores plan, right after it calls observe, unless the record has changed.
 func (c *controller) replaceShard(plan planner.RecoveryPlan, observe func()) {
+	c.keepForks(&plan)
 	c.requestStore(func() {
 		s := &c.store
 		if s.record.Revision != plan.Record.Revision {

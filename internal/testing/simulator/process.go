@@ -181,11 +181,13 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 }
 
 func (p *process) startReplica(ownsIncarnation bool) {
+	shardIndex := 0
 	if p.clusterShard != nil {
+		shardIndex = p.clusterShard.shardIndex
 		p.startServer()
 	}
 	p.replica = protocol.New(protocol.Options{
-		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
+		ID: p.id, Shard: shardIndex, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
@@ -195,7 +197,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica.HandleEvidence(p.evidence)
 	if p.directory.State().Election != nil {
 		p.replica.HandleRecord(p.savedRecord)
-		p.replica.HandlePlan(p.savedPlan)
+		p.replica.HandlePlan(p.addSourcePlan(p.savedPlan))
 	}
 	p.watchStore()
 	p.watchPeerViews(0)
@@ -272,6 +274,7 @@ func (p *process) CompareLog(candidate string, query protocol.LogQuery) {
 // Publish implements protocol.Effects.
 func (p *process) Publish(progress shard.Progress, state tree.ParentState) {
 	p.checker.checkProgress(p, &progress)
+	p.checker.checkSplitProgress(p, &progress)
 	p.checker.checkCurrentAt(p, &state)
 	p.progress, p.parentState = progress, state
 	if p.server != nil {
@@ -295,6 +298,9 @@ func (p *process) Report(event shard.Event) {
 		p.destroyIncarnation() // It answers no more fences (T4).
 	}
 	p.checker.checkEvent(p, event)
+	if event.Kind == shard.EventFork || event.Kind == shard.EventEstablished {
+		p.observeSplitEvent()
+	}
 	if p.observeEvent != nil && !p.isClone {
 		p.observeEvent(p.node, event)
 	}

@@ -35,6 +35,8 @@ const (
 type clusterShard struct {
 	cluster    *cluster
 	shardIndex int
+	// creation is nil for a shard of the first slot map.
+	creation *splitter
 	// frames holds each frame that a primary has built, and databases the contents of storage after each.
 	frames    map[gtid.Position]builtFrame
 	databases map[gtid.Position]*database

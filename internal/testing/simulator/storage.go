@@ -75,14 +75,25 @@ func writeStorage(disk *fileSystem, directory string, checkpoint gtid.Checkpoint
 func (p *process) Rebuild(donors []string) {
 	p.schedule(p.drawDuration(0, maxSnapshotDuration), func() {
 		for _, id := range donors {
-			donor := p.findNode(id).getRunningProcess()
-			if !p.isSnapshotStalled && donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
+			donor := p.findParent(id).getRunningProcess()
+			if !p.isSnapshotStalled && donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.canFetchFrom(donor) {
 				p.stageSnapshot(donor, rebuild.RestartWithSnapshot(p.log.Last().GTID, p.storage.getApplied(), donor.storage.applied.History.ListEpochRanges()))
 				return
 			}
 		}
 		p.Rebuild(donors)
 	})
+}
+
+func (p *process) canFetchFrom(donor *process) bool {
+	if p.isCutFrom(donor.node) || donor.isCutFrom(p.node) || rebuild.CheckFork(donor.storage.applied, p.directory.State()) != nil {
+		return false
+	}
+	if donor.simulation == p.simulation {
+		return true
+	}
+	p.statistics["snapshot_of_source"]++
+	return p.findSource() == donor.simulation
 }
 
 // CancelRebuild implements protocol.Effects.

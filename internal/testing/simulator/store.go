@@ -68,6 +68,13 @@ func (s *store) notifyWatchers() {
 			p.watchStore()
 		}
 	}
+	if s.hasSplits() { // A child's nodes have this shard in their routes.
+		for _, sp := range s.clusterShard.cluster.splits {
+			if sp.child.findSource() == s.simulation {
+				sp.child.store.notifyWatchers()
+			}
+		}
+	}
 }
 
 // watchStore delivers the plan and the record as they are after some delay.

@@ -28,6 +28,9 @@ func (p *process) authorizesPeer(id string, mustVote bool) bool {
 }
 
 func (p *process) authorizesSubscription(c *connection) bool {
+	if child := c.child.node; child.simulation != p.simulation {
+		return child.findSource() == p.simulation && c.mode == tree.ModeCommitted
+	}
 	return p.authorizesPeer(c.subscriber.ID, c.mode != tree.ModeCommitted)
 }
 
@@ -79,5 +82,5 @@ func (p *process) applyView() {
 		}
 	}
 	p.replica.HandleRecord(p.savedRecord)
-	p.replica.HandlePlan(p.savedPlan)
+	p.replica.HandlePlan(p.addSourcePlan(p.savedPlan))
 }

@@ -1,0 +1,14 @@
+package simulator
+
+import "testing"
+
+func TestSplitSeeds(t *testing.T) {
+	t.Parallel()
+	runClusterSeeds(t, RunSplits, "split_done", "split_canceled", "started_split_of_child", "imposed_fork", "lossy_recovery", "checked_pause",
+		"snapshot_of_source", "reply_moved", "duplicate_across_fork", "checked_increment")
+}
+
+func TestSplitSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	requireExactReplays(t, addBubble(t, RunSplits), (*scenarioSeedCount+2)/3)
+}
