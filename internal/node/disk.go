@@ -136,7 +136,7 @@ func (r *ReplicaRuntime) runMaintenance(ctx context.Context) error {
 		if report := r.host.diskReport.get(); report.TotalBytes > 0 {
 			r.log.SetRetentionSize(r.host.getLogRetention(report.TotalBytes, report.AvailableBytes))
 		}
-		if err := lifecycle.MaintainLog(r.log, r.getProgress(), purgeLimit); err != nil {
+		if err := lifecycle.MaintainLog(r.log, r.getMaintenanceProgress(), purgeLimit); err != nil {
 			r.host.Logger.Warn("maintain the log", "error", err)
 		}
 	}

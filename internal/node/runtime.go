@@ -252,7 +252,7 @@ func (r *ReplicaRuntime) applyView() {
 		replica.HandleRecord(view.Record)
 		plan := view.Plan
 		plan.FormatVersion = max(plan.FormatVersion, r.host.FormatVersion()) // A peer may be ahead of the store.
-		r.host.addSourcePlan(&plan)
+		r.host.addSplitPlan(&plan)
 		replica.HandlePlan(plan)
 	})
 }

@@ -124,48 +124,59 @@ func (h *Host) isChildNode(id string, certificate network.Certificate) bool {
 	return false
 }
 
-// removeChildNodes deletes from ids the nodes of child shards, which are no part of this shard's tree.
-func (h *Host) removeChildNodes(ids []string) []string {
-	routes := h.routes.Load()
-	for _, child := range h.listChildShards(routes) {
-		ids = slices.DeleteFunc(ids, func(id string) bool {
-			_, found := routes.Shards[child].FindNode(id)
-			return found
-		})
-	}
-	return ids
+// relative is a node on the other side of an unfinished split.
+type relative struct {
+	topology.NodeSpec
+	shard     int
+	admission network.Admission
 }
 
-// addSplitPeers adds the nodes that this one may stream from as a child's, and those that may stream from it as a source's.
-func (h *Host) addSplitPeers(peers map[string]peer.Peer) {
-	add := func(route *topology.ShardRoute, relation peer.Relation, shardID int) {
-		for _, node := range route.Nodes {
-			if _, isMember := peers[node.ID]; !isMember {
-				peers[node.ID] = peer.Peer{
-					Address: node.PeerAddress, Zone: node.Zone, Region: node.Region, Admission: route.Admissions[node.ID], Relation: relation, Shard: shardID,
-				}
-			}
+func (h *Host) listRelatives() (relatives []relative) {
+	routes := h.routes.Load()
+	shards := h.listChildShards(routes)
+	if route, source := h.getSourceRoute(); route != nil && source < len(routes.Shards) {
+		shards = append(shards, source)
+	}
+	for _, shardID := range shards {
+		for _, node := range routes.Shards[shardID].Nodes {
+			relatives = append(relatives, relative{node, shardID, routes.Shards[shardID].Admissions[node.ID]})
 		}
 	}
-	if route, source := h.getSourceRoute(); route != nil {
-		add(route, peer.RelationSource, source)
-	}
-	routes := h.routes.Load()
-	for _, child := range h.listChildShards(routes) {
-		add(&routes.Shards[child], peer.RelationChild, child)
+	return relatives
+}
+
+// removeRelatives deletes them from ids, since they are no part of this shard's tree.
+func (h *Host) removeRelatives(ids []string) []string {
+	relatives := h.listRelatives()
+	return slices.DeleteFunc(ids, func(id string) bool {
+		return slices.ContainsFunc(relatives, func(other relative) bool { return other.ID == id })
+	})
+}
+
+func (h *Host) addSplitPeers(peers map[string]peer.Peer) {
+	for _, node := range h.listRelatives() {
+		if _, isMember := peers[node.ID]; !isMember {
+			peers[node.ID] = peer.Peer{Address: node.PeerAddress, Zone: node.Zone, Region: node.Region, Admission: node.admission, IsRelative: true, Shard: node.shard}
+		}
 	}
 }
 
-// addSourcePlan fills in the nodes of the shard that this one follows.
-func (h *Host) addSourcePlan(plan *shard.Plan) {
-	route, _ := h.getSourceRoute()
-	if route == nil {
-		return
+// addSplitPlan fills in what the routes say of the shard's unfinished splits.
+func (h *Host) addSplitPlan(plan *shard.Plan) {
+	plan.Children = h.listChildShards(h.routes.Load())
+	if route, _ := h.getSourceRoute(); route != nil {
+		plan.SourcePrimary = route.Primary
 	}
-	plan.SourcePrimary = route.Primary
-	for _, node := range route.Nodes {
-		plan.SourcePeers = append(plan.SourcePeers, shard.Peer{ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region, Drained: node.Drained})
+	for _, node := range h.listRelatives() {
+		plan.SplitPeers = append(plan.SplitPeers, shard.Peer{ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region, Drained: node.Drained})
 	}
+}
+
+// getMaintenanceProgress is getProgress, except that a log which has taken half of the room that it could still use is kept for no child.
+func (r *ReplicaRuntime) getMaintenanceProgress() shard.Progress {
+	progress := r.getProgress()
+	progress.KeepsLogForChild = progress.KeepsLogForChild && uint64(r.log.Size()) < r.host.diskReport.get().AvailableBytes
+	return progress
 }
 
 // getChildLimit implements snapshot.DonorOptions.GetChildLimit.

@@ -143,7 +143,8 @@ type Step struct {
 	// Voters lists the voters that a move gives the shard in its new region, the relays last.
 	Voters []string `json:"voters,omitempty"`
 	// Forks are those from and to the shard, which a recovery must keep.
-	Forks []split.Fork `json:"forks,omitempty"`
+	Forks        []split.Fork `json:"forks,omitempty"`
+	SharedFrames SharedFrames `json:"shared_frames,omitzero"`
 	// WithdrawsChild is true if a recovery ends the split that was creating the shard.
 	WithdrawsChild bool `json:"withdraws_child,omitempty"`
 	// These are the reports of the kinds that have one.
@@ -209,4 +210,13 @@ type Revocation struct {
 // ListUnconfirmed returns the UnfencedVoters that are not ConfirmedStopped.
 func (r Revocation) ListUnconfirmed() []string {
 	return slices.DeleteFunc(slices.Clone(r.UnfencedVoters), func(id string) bool { return slices.Contains(r.ConfirmedStopped, id) })
+}
+
+// SharedFrames says what a forced failover takes from the other side of a split.
+type SharedFrames struct {
+	// End, unless zero, is the last frame that the recovered shard lacks, and that the shard Shard has from before their fork.
+	End   gtid.GTID `json:"end,omitzero"`
+	Shard int       `json:"shard,omitempty"`
+	// KeepsSource is true for a child that may still exchange such frames with its source.
+	KeepsSource bool `json:"keeps_source,omitempty"`
 }

@@ -141,7 +141,7 @@ func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil {
 		return "", err
 	}
-	plan.KeepForks(shard.ID, t.step.Forks)
+	plan.KeepForks(shard.ID, t.step.Forks, t.step.SharedFrames)
 	return t.storePlan(ctx, plan, shard.NumberRebuild(storeID, time.Now())), nil
 }
 
@@ -194,7 +194,7 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if err := t.settleSplits(ctx, fenced); err != nil {
 		return planner.DescribeRetry(err) + "; " + fencedNotice, nil
 	}
-	plan.KeepForks(shard.ID, t.step.Forks)
+	plan.KeepForks(shard.ID, t.step.Forks, t.step.SharedFrames)
 	plan.Record.Epoch += gtid.DrawOriginOffset()
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	return t.storePlan(ctx, plan, storeID), nil

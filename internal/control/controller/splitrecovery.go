@@ -26,7 +26,8 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 			return err
 		}
 		lines, err := view.DescribeSplitsOf(shard, request)
-		step.Changes = append(step.Changes, lines...)
+		step.SharedFrames = view.PlanSharedFrames(shard.ID, step.Recovery.History)
+		step.Changes = slices.Concat(step.Changes, lines, planner.DescribeSharedFrames(step.SharedFrames))
 		return err
 	})
 }
@@ -75,6 +76,9 @@ func (t *task) settleSplits(ctx context.Context, source planner.Shard) error {
 	}
 	for _, child := range related[1:] {
 		action := planner.SettleSplit(source, child, planner.FindFork(forks, child.ID))
+		if action.Layout == nil {
+			action = planner.ReopenSplit(source, child, t.step.SharedFrames)
+		}
 		if action.Layout == nil || !child.IsStoreCurrent() {
 			continue
 		}

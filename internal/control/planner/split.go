@@ -161,6 +161,9 @@ func (v SplitView) finish() SplitAction {
 	if !child.IsWritable() {
 		return SplitAction{Pending: fmt.Sprintf("the slots have moved, and wait for a primary of shard %d: %s", child.ID, child.DescribeOutage())}
 	}
+	if !v.Source.IsWritable() { // Its forced failover may need the child's frames.
+		return SplitAction{Pending: fmt.Sprintf("shard %d serves the slots; waiting for a primary of shard %d: %s", child.ID, v.Source.ID, v.Source.DescribeOutage())}
+	}
 	for _, node := range child.Layout.ListNodes() {
 		if health := child.Health[node.ID]; child.isUsable(node.ID) && (health.Status.SplitPhase != split.PhaseActive || child.describePendingNode(node) != "") {
 			return SplitAction{Pending: fmt.Sprintf("shard %d serves the slots; waiting for %s to follow its primary", child.ID, node.ID)}

@@ -122,15 +122,18 @@ func PlanWithdrawal(child Shard) RecoveryPlan {
 	}
 }
 
-// KeepForks gives the plan of shardID's recovery the forks from and to it. A recovered child no longer follows its source.
-func (p *RecoveryPlan) KeepForks(shardID int, forks []split.Fork) {
+// KeepForks gives the plan of shardID's recovery the forks from and to it, and the result of PlanSharedFrames.
+func (p *RecoveryPlan) KeepForks(shardID int, forks []split.Fork, frames adminapi.SharedFrames) {
 	if p.IsRebuild {
 		p.Record.SplitID, p.Record.Forks = p.Record.Origin.SplitID, p.Record.Origin.Forks
 	} else {
-		p.Record.Forks = forks
+		p.Record.Forks, p.Record.SharedEnd = forks, frames.End
 	}
 	if own := FindFork(forks, shardID); own != nil {
 		p.Record.SplitID = own.ID
 		p.Layout.Source, p.Layout.Split = nil, &topology.SplitState{Split: own.Split, Phase: topology.SplitDone, Fork: own}
+		if frames.KeepsSource {
+			p.Layout.Source, p.Layout.Split.Phase = &topology.SplitSource{Shard: own.Source}, topology.SplitForked
+		}
 	}
 }

@@ -122,6 +122,9 @@ func MaintainLog(log *wal.Log, progress shard.Progress, purgeLimit gtid.Sequence
 	if !progress.Verified {
 		return log.Maintain(0)
 	}
+	if progress.KeepsLogForChild {
+		purgeLimit = min(purgeLimit, log.Base())
+	}
 	return errors.Join(log.Maintain(purgeLimit), log.FinalizeDiscards(progress.Commit))
 }
 

@@ -16,9 +16,10 @@ type Origin struct {
 	StoreID string `json:"store_id"`
 	// Configuration is in force for a log without a valid configuration frame.
 	Configuration durability.Configuration `json:"configuration"`
-	// SplitID and Forks are those of the Record.
-	SplitID string       `json:"split_id,omitempty"`
-	Forks   []split.Fork `json:"forks,omitempty"`
+	// SplitID, Forks and SharedEnd are those of the Record.
+	SplitID   string       `json:"split_id,omitempty"`
+	Forks     []split.Fork `json:"forks,omitempty"`
+	SharedEnd gtid.GTID    `json:"shared_end,omitzero"`
 }
 
 // IsSame reports whether other is a copy of o.

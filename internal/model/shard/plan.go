@@ -59,8 +59,9 @@ type Plan struct {
 	LayoutRevision int64
 	// StoreID names that store. It is empty in a plan that an earlier release has saved.
 	StoreID string
-	// SourcePeers, sorted by ID, are the nodes of the shard that this one follows until its fork, and SourcePrimary is the primary among them.
-	// A node takes both from its routes.
-	SourcePeers   []Peer `json:"-"`
+	// SplitPeers are the nodes on the other side of the shard's unfinished splits, SourcePrimary is the primary of
+	// the shard that this one follows, and Children lists the shards that follow this one. A node takes them from its routes.
+	Children      []int  `json:"-"`
+	SplitPeers    []Peer `json:"-"`
 	SourcePrimary string `json:"-"`
 }

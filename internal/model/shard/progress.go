@@ -46,8 +46,10 @@ type Progress struct {
 	// Ownership is that of the log up to Last, and CommittedOwnership that up to Commit (H3).
 	// Each pointer changes only with its contents. A child shard's are nil until its log has the fork.
 	Ownership, CommittedOwnership *split.Ownership
-	// AwaitsFork is true while the node belongs to a child shard, and its log lacks the fork.
+	// AwaitsFork is the result of Origin.AwaitsFork for the log.
 	AwaitsFork bool
+	// KeepsLogForChild is true from a fork until its split is done. No snapshot of the source can replace the frames before the fork.
+	KeepsLogForChild bool
 	// ConfirmedRound is the highest round confirmed in LeaderEpoch (C5).
 	ConfirmedRound uint64
 	// Verified is true once the log has matched a primary's history since the node started (D4).

@@ -30,12 +30,14 @@ type Record struct {
 	SplitID string `json:"split_id,omitempty"`
 	// Forks is set by a forced failover: those from or to this shard that its history must have, whichever log it starts from (H6).
 	Forks []split.Fork `json:"forks,omitempty"`
+	// SharedEnd, unless zero, is set with Forks. The first primary takes the frames up to it from the other side of a split (H8).
+	SharedEnd gtid.GTID `json:"shared_end,omitzero"`
 }
 
 // SetOrigin returns the record that gives the authority to the voters' logs,
 // starting from configuration (S7).
 func (r Record) SetOrigin(configuration durability.Configuration) Record {
-	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration, SplitID: r.SplitID, Forks: r.Forks}, nil
+	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration, SplitID: r.SplitID, Forks: r.Forks, SharedEnd: r.SharedEnd}, nil
 	return r
 }
 

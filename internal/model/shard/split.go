@@ -26,10 +26,10 @@ func (o Origin) GetSplitPhase(log gtid.Checkpoint) split.Phase {
 	return split.PhaseForeign
 }
 
-// AwaitsFork reports whether a log in phase lacks frames of the source that every primary of the shard must have (H3).
-// A forced failover may give them up.
-func (o Origin) AwaitsFork(phase split.Phase) bool {
-	return phase == split.PhaseFollowing && o.findOwnFork(o.Forks) == nil
+// AwaitsFork reports whether a log in phase that ends at last lacks frames which every primary must take from the other side
+// of a split: a child's fork (H3), or after a forced failover those up to SharedEnd (H8).
+func (o Origin) AwaitsFork(phase split.Phase, last gtid.GTID) bool {
+	return phase == split.PhaseFollowing && o.findOwnFork(o.Forks) == nil || last.Compare(o.SharedEnd) < 0
 }
 
 func (o Origin) findOwnFork(forks []split.Fork) *split.Fork {

@@ -65,7 +65,7 @@ func (t *Transport) register(ctx context.Context, c *caller) error {
 func (t *Transport) checkRole(c *caller) error {
 	peer, isMember := t.peers[c.id]
 	switch s := c.subscription; {
-	case !isMember, peer.Relation == RelationSource, peer.Relation == RelationChild && s == nil:
+	case !isMember, peer.IsRelative && s == nil:
 		return fmt.Errorf("node=%.128q is not a member of shard=%d", c.id, t.options.Shard)
 	case !peer.Admission.Accepts(c.certificate):
 		return fmt.Errorf("node=%s has a certificate that its removal has revoked", c.id)

@@ -59,20 +59,10 @@ type Options struct {
 	Logger         *slog.Logger
 }
 
-// Relation says what a Peer's shard is to this one.
-type Relation uint8
-
-// A node only streams committed frames from a source's node, and a child's node only from this one (H2).
-const (
-	RelationMember Relation = iota
-	RelationSource
-	RelationChild
-)
-
-// Peer is another node of the shard, or of the other shard of a split.
+// Peer is another node of the shard, or of the other side of a split.
 type Peer struct {
-	Relation Relation
-	// Shard is set unless the Relation is RelationMember.
+	// IsRelative is true for the latter, which is in Shard. It and this node only stream committed frames from each other (H2).
+	IsRelative   bool
 	Shard        int
 	Address      string
 	Zone, Region string
@@ -222,7 +212,7 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *tree.S
 	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
 	c.socket.BufferWrites()
 	greeting := t.newHello(t.options.NodeID, id)
-	if greeting.Subscription = subscription; peer.Relation == RelationSource {
+	if greeting.Subscription = subscription; peer.IsRelative {
 		greeting.Shard = peer.Shard
 	}
 	err = c.sendPacket(greeting)

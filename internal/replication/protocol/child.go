@@ -11,36 +11,39 @@ import (
 	"example.com/cascade/internal/replication/tree"
 )
 
-// This file makes the node of a child shard follow the split's source up to the fork, and no further (H2, H3).
+// This file makes the node of a child shard follow the split's source up to the fork, and no further (H2, H3). After a forced
+// failover, either side may follow the other in the same way (H8). A relative is a node of the other side.
 
-// awaitsFork reports whether the log lacks frames of the source without which no primary may start.
+// awaitsFork reports whether the log lacks frames of a relative without which no primary may start.
 func (r *Replica) awaitsFork() bool {
-	return r.split.phase == split.PhaseFollowing && r.getOrigin().AwaitsFork(r.split.phase)
+	origin := r.getOrigin()
+	return origin != nil && (r.split.phase == split.PhaseFollowing || origin.SharedEnd.Sequence > 0) && origin.AwaitsFork(r.split.phase, r.log.Last().GTID)
 }
 
 // mayLeadWith reports whether an epoch may start from log (H3).
 func (r *Replica) mayLeadWith(log gtid.Checkpoint) bool {
 	phase := r.getOrigin().GetSplitPhase(log)
-	return phase != split.PhaseForeign && !r.getOrigin().AwaitsFork(phase)
+	return phase != split.PhaseForeign && !r.getOrigin().AwaitsFork(phase, log.History.Last())
 }
 
-// followsSource reports whether the node lacks the fork, and knows of no leader that has it.
-func (r *Replica) followsSource() bool { return r.awaitsFork() && r.getPromisedLeader() == "" }
+// followsRelative reports whether the node awaits the fork, and knows of no leader that has it.
+func (r *Replica) followsRelative() bool { return r.awaitsFork() && r.getPromisedLeader() == "" }
 
-// isSourceNode reports whether id, a parent of this node, belongs to the source.
-func (r *Replica) isSourceNode(id string) bool {
-	if r.split.phase == "" || r.split.phase == split.PhaseActive {
-		return false
-	}
+// mayStreamFromRelative is false once no stream from a relative is left, and no frame of one could continue the log.
+func (r *Replica) mayStreamFromRelative() bool {
+	return r.split.phase == split.PhaseFollowing || r.split.phase == split.PhaseForked || r.awaitsFork()
+}
+
+func (r *Replica) isRelative(id string) bool {
 	_, isPeer := r.findPeer(id)
 	return !isPeer
 }
 
-// addSourcePeers lets a node that lacks the fork choose its parents and donors from both shards.
-func (r *Replica) addSourcePeers(view *tree.UpstreamView) {
-	view.Peers = slices.Concat(view.Peers, r.store.plan.SourcePeers)
+// addSplitPeers lets a node that awaits the fork choose its parents and donors from both sides.
+func (r *Replica) addSplitPeers(view *tree.UpstreamView) {
+	view.Peers = slices.Concat(view.Peers, r.store.plan.SplitPeers)
 	slices.SortFunc(view.Peers, func(a, b shard.Peer) int { return cmp.Compare(a.ID, b.ID) })
-	if r.followsSource() {
+	if r.followsRelative() {
 		view.Primary, view.IsVoter = r.store.plan.SourcePrimary, false
 	}
 }
@@ -54,52 +57,51 @@ func (r *Replica) getEarliestStampEpoch() gtid.Epoch {
 	return epoch
 }
 
-// stopAtFork removes from a message of parent what the source says of its history after the fork (H2).
-// It reports whether the node has no more use for any stream from the source.
+// stopAtFork removes from a message of parent what a relative says of its history after the shared frames (H2).
+// It reports whether the node has no more use for its streams from relatives.
 func (r *Replica) stopAtFork(parent string, message *tree.AppendMessage) (isEnd bool) {
+	origin, isRelative := r.getOrigin(), r.isRelative(parent)
 	phase, log := r.split.phase, r.log.Checkpoint()
+	isRecovering := isRelative && origin.SharedEnd.Sequence > 0
 	for index, f := range message.Frames {
-		if phase == split.PhaseActive || f.Previous() != log.Position() {
+		if f.Previous() != log.Position() {
 			continue
 		}
 		next := f.Extend(log)
-		if phase != split.PhaseFollowing || f.Kind() == frame.KindConfiguration { // Each epoch starts with such a frame.
-			phase = r.getOrigin().GetSplitPhase(next)
+		if phase == split.PhaseForked || f.Kind() == frame.KindConfiguration { // Each epoch starts with such a frame.
+			phase = origin.GetSplitPhase(next)
 		}
-		if phase == split.PhaseForeign {
+		if isEnd = phase == split.PhaseForeign || isRecovering && f.Position().Compare(origin.SharedEnd) > 0; isEnd {
 			message.Frames = message.Frames[:index]
 			break
 		}
 		log = next
 	}
-	if isEnd = phase != split.PhaseFollowing; isEnd && r.split.phase == split.PhaseFollowing {
+	if isEnd = isEnd || !origin.AwaitsFork(phase, log.History.Last()); isEnd && r.awaitsFork() {
 		r.upstream.Freshness.ForgetPending() // From the fork on, the end of the source's history is not the child's.
 	}
-	if r.isSourceNode(parent) {
-		if message.Marks = nil; isEnd {
-			message.ParentState = tree.ParentState{Commit: min(message.Commit, log.Position().Sequence), Ancestors: message.Ancestors}
+	if isRelative {
+		if message.Marks = nil; isEnd || isRecovering {
+			message.ParentState = tree.ParentState{Commit: message.Commit, Ancestors: message.Ancestors}
 		}
 	}
 	return isEnd
 }
 
-// handleSourceConflict replaces handleConflict for a node of the source, whose epochs are not this shard's. The log may
-// stem from a node that had missed an earlier forced failover of the source. After a later one, no snapshot would help.
-func (r *Replica) handleSourceConflict(request tree.Request, refusal tree.Refusal) {
-	if refusal.IsConfirmed && refusal.Epoch.Generation() == r.getEarliestStampEpoch().Generation() && r.awaitsFork() {
+// handleRelativeConflict replaces handleConflict for a relative, whose epochs are not this shard's. A child's log may stem
+// from a node that had missed an earlier forced failover of the source. After a later one, no snapshot would help.
+func (r *Replica) handleRelativeConflict(request tree.Request, refusal tree.Refusal) {
+	if refusal.IsConfirmed && r.getOrigin().Epoch.IsForked() && refusal.Epoch.Generation() == r.getEarliestStampEpoch().Generation() && r.awaitsFork() {
 		r.declareErrant(request, refusal)
 		return
 	}
-	r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of the source's node=%s conflicts with %s", request.Parent, request.Start)
+	r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of node=%s, on the other side of a split, conflicts with %s", request.Parent, request.Start)
 	r.upstream.RecordConflict()
 }
 
-// leaveSource follows a message for which stopAtFork has returned true. isVerified is that of its receipt.
-func (r *Replica) leaveSource(previous split.Phase, isVerified bool) {
-	r.upstream.CloseStreamsFrom(func(id string) bool {
-		_, isPeer := r.findPeer(id)
-		return !isPeer
-	})
+// leaveRelatives follows a message for which stopAtFork has returned true. isVerified is that of its receipt.
+func (r *Replica) leaveRelatives(previous split.Phase, isVerified bool) {
+	r.upstream.CloseStreamsFrom(r.isRelative)
 	if previous == split.PhaseFollowing && r.split.phase == split.PhaseForked {
 		r.report(shard.EventFork, r.state.PromisedEpoch, "split=%s gtid=%s has reached this node of the child", r.getOrigin().SplitID, r.log.Last().GTID)
 		if isVerified {

@@ -30,7 +30,7 @@ func (r *Replica) loadOwnership(log gtid.Checkpoint) {
 	origin := r.getOrigin()
 	r.split.phase = origin.GetSplitPhase(log)
 	ownership := origin.GetOwnership(r.options.Shard, log)
-	if r.awaitsFork() || r.split.phase == split.PhaseForeign {
+	if origin.AwaitsFork(r.split.phase, origin.SharedEnd) || r.split.phase == split.PhaseForeign {
 		ownership = nil
 	}
 	if !reflect.DeepEqual(ownership, r.split.ownership) {

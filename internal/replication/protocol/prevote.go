@@ -38,7 +38,9 @@ func (r *Replica) isBestSurvivor() bool {
 func (r *Replica) describeFailover() string {
 	ballots := r.elector.GetPreVotes().ListBallots()
 	switch c := r.elector.GetCampaign(); {
-	case r.followsSource():
+	case r.followsRelative() && r.getOrigin().SharedEnd.Sequence > 0:
+		return fmt.Sprintf("waiting for the transactions up to gtid=%s from the other shard of a split, which needs a primary", r.getOrigin().SharedEnd)
+	case r.followsRelative():
 		return ""
 	case c != nil && len(c.Comparison.Excluded) > 0:
 		return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict or are unreadable", c.Comparison.Excluded)

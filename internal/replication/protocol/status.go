@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/incarnation"
@@ -25,6 +26,7 @@ func (r *Replica) publish() {
 		CurrentAt:     r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
 	progress.Ownership, progress.CommittedOwnership, progress.AwaitsFork = r.split.ownership, r.getCommittedOwnership(), r.awaitsFork()
+	progress.KeepsLogForChild = slices.ContainsFunc(r.store.plan.Children, func(child int) bool { return r.split.ownership.FindFork(child) != nil })
 	progress.WithholdsReplies, progress.IsSyncAwaited = r.reviewRegionLag(), r.clock.now < r.clock.syncAwaitedUntil
 	state := tree.ParentState{
 		Last: progress.Last, Commit: r.commit, Stamp: r.upstream.Freshness.GetStamp(), Ancestors: r.upstream.GetAncestors(),

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/replication/tree"
 )
 
@@ -26,7 +25,7 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 		view.Chosen = r.logTasks.copy.chosen.History
 	}
 	phase := r.split.phase
-	isSourceEnd := (phase == split.PhaseFollowing || phase == split.PhaseForked) && r.stopAtFork(request.Parent, &message)
+	isSharedEnd := r.mayStreamFromRelative() && r.stopAtFork(request.Parent, &message)
 	receipt := r.upstream.Receive(r.clock.now, id, &message, view)
 	for _, f := range receipt.Frames {
 		r.raisePromise(f.Epoch())
@@ -39,7 +38,7 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 		r.advanceCommit(receipt.Commit)
 		r.markVerified(request.Mode == tree.ModeTail)
 	}
-	if receipt.IsCurrent {
+	if receipt.IsCurrent && (!isSharedEnd || !r.isRelative(request.Parent)) {
 		r.markCurrent()
 	}
 	if receipt.HasParentState {
@@ -48,8 +47,8 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 	if r.upstream.FinishReceive(r.clock.now, &receipt, &message) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", request.Parent, request.Start.GTID)
 	}
-	if isSourceEnd {
-		r.leaveSource(phase, receipt.IsVerified)
+	if isSharedEnd {
+		r.leaveRelatives(phase, receipt.IsVerified)
 	}
 	// Only now is a new stream the current one, whose stated timeout applies (F7).
 	if receipt.HasParentState && request.Mode == tree.ModeTail {
@@ -103,8 +102,8 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 	case !isNeeded || refusal.Reason == tree.RefusalBehind || refusal.Reason == tree.RefusalFarBehind:
 	case request.Mode == tree.ModeCopy && request.TestedSequence == 0:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", request.Parent, refusal.Reason))
-	case refusal.Reason == tree.RefusalConflict && r.isSourceNode(request.Parent):
-		r.handleSourceConflict(request, refusal)
+	case refusal.Reason == tree.RefusalConflict && r.mayStreamFromRelative() && r.isRelative(request.Parent):
+		r.handleRelativeConflict(request, refusal)
 	case refusal.Reason == tree.RefusalConflict:
 		r.handleConflict(request, refusal)
 	case refusal.Reason == tree.RefusalDuplicate:

@@ -27,7 +27,7 @@ func (r *Replica) buildUpstreamView() tree.UpstreamView {
 		ForwardsSnapshots: r.store.plan.FormatVersion >= shard.FormatVersion5, HasRegionLag: r.getMaxRegionLag() > 0,
 	}
 	if r.awaitsFork() {
-		r.addSourcePeers(&view)
+		r.addSplitPeers(&view)
 	}
 	return view
 }
@@ -37,7 +37,7 @@ func (r *Replica) buildUpstreamView() tree.UpstreamView {
 func (r *Replica) getPlannedSource() tree.Source {
 	planned := tree.Source{Parent: cmp.Or(r.store.self.Parent, r.leader.id)}
 	switch {
-	case r.followsSource() && (r.isVoter() || r.store.self.Parent == ""):
+	case r.followsRelative() && (r.isVoter() || r.store.self.Parent == ""):
 		planned.Parent = r.store.plan.SourcePrimary
 	case r.awaitsAddress(), r.awaitsAddressInEpoch():
 		return tree.Source{}

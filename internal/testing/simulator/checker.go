@@ -104,7 +104,10 @@ func (c *checker) checkAppend(p *process, f frame.Frame) {
 
 // commit extends the history to position, whose log must contain the history (P1).
 func (c *checker) commit(id string, position gtid.Position) {
-	b := c.findBranch(position.Epoch)
+	c.extendBranch(c.findBranch(position.Epoch), id, position)
+}
+
+func (c *checker) extendBranch(b *branch, id string, position gtid.Position) {
 	last := b.getLastCommitted()
 	if c.findAncestor(position, last.Sequence) != last {
 		c.failf("P1", "primary=%s committed a log that ends at %s and lacks committed frame=%s", id, position, last)
@@ -193,6 +196,8 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 	case position.Sequence != progress.Commit || progress.Commit < p.progress.Commit:
 		c.failf("P3", "node=%s moved commit from %d to %d in a log with a frame at %s", p.id, p.progress.Commit, progress.Commit, position)
 	case c.isCommittedFor(p, progress, position):
+	case progress.LeaderEpoch == 0 && c.isSharedFrame(p, position):
+		c.extendBranch(c.findBranch(p.getOriginEpoch()), p.id, position)
 	case c.isForged[position] && position == p.storage.applied.Position() && !progress.Readable:
 		// A fault put the frame into storage, and the node does not expose it.
 	case progress.LeaderEpoch != 0:

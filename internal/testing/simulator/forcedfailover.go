@@ -148,6 +148,7 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 	plan.Record.Epoch += gtid.Epoch(c.random.Uint32()) // This stands for gtid.DrawOriginOffset, which has no seed.
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	description := planner.DescribeRecovery(fenced, plan)
+	survivorEnds = append(survivorEnds, c.listSharedEnds(plan.Report.History.Last())...)
 	c.replaceShard(plan, func() {
 		c.tracef("operator", "%s", strings.Join(description, "; "))
 		c.generation = plan.Record.Epoch.Generation()

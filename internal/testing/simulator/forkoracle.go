@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/split"
+	"example.com/cascade/internal/model/topology"
 )
 
 // forkOracle is the checker's own knowledge of a split. It gives the child's checker the source's committed history up to the
@@ -20,13 +21,15 @@ type forkOracle struct {
 	firstWriteAt time.Duration
 	// isImposed is true once a recovery has given the child its slots, and isRefused once the source has said that it never forks.
 	isImposed, isRefused bool
-	sourceBranchCount    int
-	source               *simulation
+	// isPurged is true if the logs, which are tiny here, had left a voter of the child behind when a delayed request forked.
+	isPurged          bool
+	sourceBranchCount int
+	source            *simulation
 }
 
-// mayLackFork reports whether a forced failover of the source may have kept the fork from the child.
+// mayLackFork reports whether the source may have kept the fork from the child.
 func (o *forkOracle) mayLackFork() bool {
-	return o.isImposed || len(o.source.checker.branches) > o.sourceBranchCount
+	return o.isImposed || o.isPurged || len(o.source.checker.branches) > o.sourceBranchCount
 }
 
 func (o *forkOracle) hasMovedSlots() bool { return o.fork.Sequence > 0 || o.isImposed }
@@ -86,6 +89,9 @@ func (sp *splitter) inheritCommit(position gtid.Position) {
 		sp.source.failf("H4", "split=%s forks at frame=%s after its source or its controller has ended it", sp.request.ID, fork)
 	}
 	sp.oracle.fork, sp.oracle.forkedAt = fork, sp.now
+	sp.oracle.isPurged = slices.ContainsFunc(sp.child.listVoters(), func(n *node) bool {
+		return n.lastBooted == nil || n.lastBooted.log.Synced() < sp.source.findPrimary().lastBooted.log.Base()
+	})
 	sp.statistics["committed_fork"]++
 	sp.moveSlots()
 }
@@ -121,6 +127,43 @@ func (sp *splitter) recordPublication(fork split.Fork) {
 	sp.oracle.isImposed = true
 	sp.statistics["imposed_fork"]++
 	sp.moveSlots()
+}
+
+// listSharedEnds returns how far the reachable nodes on the other side of each fork could continue the log that ends at chosen
+// with frames that both sides share. A forced failover to that log must keep them (H8).
+func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
+	if !s.hasSplits() {
+		return nil
+	}
+	for _, sp := range s.clusterShard.cluster.splits {
+		other := sp.findOtherSide(s)
+		if other == s || !sp.oracle.hasMovedSlots() && sp.getState().Phase != topology.SplitForking {
+			continue
+		}
+		for _, n := range other.nodes {
+			p := n.getRunningProcess()
+			if p == nil || !other.controller.canReach(n) || p.log.Base() > chosen.Sequence || p.directory.State().Errant || p.replica.GetStatus().State == shard.StateRebuilding {
+				continue
+			}
+			end := p.log.Last()
+			for !sp.child.checker.branches[0].contains(end) || end.Epoch.Generation() >= sp.request.ChildEpoch.Generation() {
+				end = s.checker.previous[end]
+			}
+			if s.checker.findAncestor(end, chosen.Sequence).GTID == chosen {
+				ends = append(ends, end)
+			}
+		}
+	}
+	return ends
+}
+
+// isSharedFrame reports whether the source of a child that has been forced to fail over has committed position, before any fork.
+func (c *checker) isSharedFrame(p *process, position gtid.Position) bool {
+	if !c.hasSplits() || c.clusterShard.creation == nil {
+		return false
+	}
+	return p.getOriginEpoch() > c.clusterShard.creation.request.ChildEpoch && c.findBranch(p.getOriginEpoch()).commitEpoch == 0 &&
+		c.branches[0].contains(position) && position.Epoch < c.clusterShard.creation.request.ChildEpoch
 }
 
 // checkSplitProgress checks what a node of a cluster publishes about splits.

@@ -197,7 +197,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica.HandleEvidence(p.evidence)
 	if p.directory.State().Election != nil {
 		p.replica.HandleRecord(p.savedRecord)
-		p.replica.HandlePlan(p.addSourcePlan(p.savedPlan))
+		p.replica.HandlePlan(p.addSplitPlan(p.savedPlan))
 	}
 	p.watchStore()
 	p.watchPeerViews(0)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -234,11 +235,8 @@ func (sp *splitter) observe() planner.SplitView {
 }
 
 func (sp *splitter) runStep() {
-	if !sp.getState().IsUnfinished() {
-		return
-	}
 	sp.schedule(sp.drawDuration(monitorInterval/10, monitorInterval), sp.runStep)
-	if sp.now < sp.stoppedUntil {
+	if sp.now < sp.stoppedUntil || !sp.getState().IsUnfinished() {
 		return
 	}
 	view := sp.observe()
@@ -329,15 +327,21 @@ func (s *simulation) keepForks(plan *planner.RecoveryPlan) {
 		return
 	}
 	c, own := s.clusterShard.cluster, s.clusterShard.shardIndex
+	frames := c.observeForks().PlanSharedFrames(own, plan.Report.History)
+	if frames.End.Sequence > 0 {
+		s.tracef("operator", "%v", planner.DescribeSharedFrames(frames))
+		c.statistics[fmt.Sprintf("shared_frames_of_source=%t", frames.Shard < own)]++
+	}
 	for _, sp := range c.splits {
 		if sp.source == s && !plan.IsRebuild {
+			source, child := s.observeOwnShard(), sp.child.observeOwnShard()
 			fork := planner.FindFork(c.observeForks().ListForksOf(own), sp.request.Child)
-			if action := planner.SettleSplit(s.observeOwnShard(), sp.child.observeOwnShard(), fork); action.Layout != nil {
-				sp.writeLayout(*action.Layout)
+			if layout := cmp.Or(planner.SettleSplit(source, child, fork).Layout, planner.ReopenSplit(source, child, frames).Layout); layout != nil {
+				sp.writeLayout(*layout)
 			}
 		}
 	}
-	plan.KeepForks(own, c.observeForks().ListForksOf(own))
+	plan.KeepForks(own, c.observeForks().ListForksOf(own), frames)
 }
 
 // finishSplits ends the faults, and follows the runbook until every split has ended and every shard has converged.
@@ -348,6 +352,12 @@ func (c *cluster) finishSplits() {
 	}
 	for _, s := range c.shards {
 		s.repairMachines()
+	}
+	// A shard that takes shared frames needs a primary on the other side.
+	for _, sp := range c.splits {
+		if end := sp.source.store.record.SharedEnd; end.Sequence > 0 && !sp.getState().AwaitsFork() {
+			sp.waitForFork()
+		}
 	}
 	for _, s := range c.shards {
 		sp := s.clusterShard.creation
@@ -381,16 +391,28 @@ func (sp *splitter) waitForFork() {
 	}
 }
 
-// addSourcePlan returns plan with what the node's routes say of the shard that it follows.
-func (s *simulation) addSourcePlan(plan shard.Plan) shard.Plan {
-	if source := s.findSource(); source != nil {
-		plan.SourcePrimary = source.store.record.Primary
-		for _, peer := range source.store.plan.Peers {
+// addSplitPlan returns plan with what the node's routes say of the shard's unfinished splits.
+func (s *simulation) addSplitPlan(plan shard.Plan) shard.Plan {
+	for _, other := range s.listRelatives() {
+		if other == s.findSource() {
+			plan.SourcePrimary = other.store.record.Primary
+		} else {
+			plan.Children = append(plan.Children, other.clusterShard.shardIndex)
+		}
+		for _, peer := range other.store.plan.Peers {
 			peer.Parent = ""
-			plan.SourcePeers = append(plan.SourcePeers, peer)
+			plan.SplitPeers = append(plan.SplitPeers, peer)
 		}
 	}
 	return plan
+}
+
+// listRelatives returns the shards on the other side of the shard's unfinished splits.
+func (s *simulation) listRelatives() []*simulation {
+	if !s.hasSplits() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.clusterShard.cluster.shards), func(other *simulation) bool { return s.findSource() != other && other.findSource() != s })
 }
 
 // findSource returns the shard that this one follows, or nil.
@@ -401,12 +423,28 @@ func (s *simulation) findSource() *simulation {
 	return s.clusterShard.creation.source
 }
 
-// findParent is findNode for a parent or a donor, which may belong to the source.
+// findParent is findNode for a parent or a donor, which may be a relative.
 func (s *simulation) findParent(id string) *node {
 	if n := s.findNode(id); n != nil {
 		return n
 	}
-	return s.clusterShard.creation.source.findNode(id)
+	for _, sp := range s.clusterShard.cluster.splits {
+		if n := sp.findOtherSide(s).findNode(id); n != nil {
+			return n
+		}
+	}
+	return nil
+}
+
+// findOtherSide returns s itself if that has no part in the split.
+func (sp *splitter) findOtherSide(s *simulation) *simulation {
+	switch s {
+	case sp.source:
+		return sp.child
+	case sp.child:
+		return sp.source
+	}
+	return s
 }
 
 // isCutFrom reports whether the packets from sender to n are lost. Those between two shards pass the switches at which their stores are.

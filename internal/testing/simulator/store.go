@@ -62,17 +62,19 @@ func (s *store) updatePlan(edit func(*shard.Plan)) {
 	s.notifyWatchers()
 }
 
+// notifyWatchers also wakes the relatives, which have this shard in their routes.
 func (s *store) notifyWatchers() {
-	for _, n := range s.nodes {
-		if p := n.getRunningProcess(); p != nil {
-			p.watchStore()
+	nodes := s.nodes
+	if s.hasSplits() {
+		for _, sp := range s.clusterShard.cluster.splits {
+			if other := sp.findOtherSide(s.simulation); other != s.simulation {
+				nodes = slices.Concat(nodes, other.nodes)
+			}
 		}
 	}
-	if s.hasSplits() { // A child's nodes have this shard in their routes.
-		for _, sp := range s.clusterShard.cluster.splits {
-			if sp.child.findSource() == s.simulation {
-				sp.child.store.notifyWatchers()
-			}
+	for _, n := range nodes {
+		if p := n.getRunningProcess(); p != nil {
+			p.watchStore()
 		}
 	}
 }

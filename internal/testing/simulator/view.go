@@ -29,7 +29,7 @@ func (p *process) authorizesPeer(id string, mustVote bool) bool {
 
 func (p *process) authorizesSubscription(c *connection) bool {
 	if child := c.child.node; child.simulation != p.simulation {
-		return child.findSource() == p.simulation && c.mode == tree.ModeCommitted
+		return slices.Contains(p.listRelatives(), child.simulation) && c.mode == tree.ModeCommitted
 	}
 	return p.authorizesPeer(c.subscriber.ID, c.mode != tree.ModeCommitted)
 }
@@ -82,5 +82,5 @@ func (p *process) applyView() {
 		}
 	}
 	p.replica.HandleRecord(p.savedRecord)
-	p.replica.HandlePlan(p.addSourcePlan(p.savedPlan))
+	p.replica.HandlePlan(p.addSplitPlan(p.savedPlan))
 }

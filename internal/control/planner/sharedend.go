@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
+	"example.com/cascade/internal/model/topology"
+)
+
+// This file makes both sides of a split keep the same frames from before its fork (H8). One such frame
+// may hold a payment from a slot that has moved to one that has not, of which each side then owns a half.
+
+// PlanSharedFrames returns what a forced failover of shardID, which continues the log chosen, takes from the other sides of its splits.
+func (v ForkView) PlanSharedFrames(shardID int, chosen gtid.Set) (plan adminapi.SharedFrames) {
+	for _, request := range v.listRequestedSplits() {
+		if request.Source != shardID && request.Child != shardID {
+			continue
+		}
+		otherID := request.Source + request.Child - shardID
+		hasFork := false
+		for _, status := range v.listReachableLogs(otherID) {
+			last := chosen.Last()
+			end := findSharedEnd(request, status)
+			if last.Compare(end) < 0 && plan.End.Compare(end) < 0 && status.History.MayContain(last) && status.LogBase <= last.Sequence {
+				plan.End, plan.Shard = end, otherID
+			}
+			hasFork = hasFork || status.Ownership.FindFork(request.Child) != nil
+		}
+		plan.KeepsSource = plan.KeepsSource || request.Child == shardID && (!hasFork || plan.End.Sequence > 0)
+	}
+	return plan
+}
+
+// listRequestedSplits returns those that have forked, or that a forced failover of their source makes fork.
+func (v ForkView) listRequestedSplits() (requests []split.Split) {
+	for _, fork := range v.forks {
+		requests = append(requests, fork.Split)
+	}
+	for _, s := range v.shards {
+		if state := s.Layout.Split; state != nil && state.Phase == topology.SplitForking && FindFork(v.forks, s.ID) == nil {
+			requests = append(requests, state.Split)
+		}
+	}
+	return requests
+}
+
+func (v ForkView) listReachableLogs(shardID int) (statuses []shard.Status) {
+	if index := slices.IndexFunc(v.shards, func(s Shard) bool { return s.ID == shardID }); index >= 0 {
+		for _, node := range v.shards[index].Layout.ListNodes() {
+			if health := v.shards[index].Health[node.ID]; health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding {
+				statuses = append(statuses, health.Status.Status)
+			}
+		}
+	}
+	return statuses
+}
+
+// findSharedEnd returns the last frame in the log of status, a node of either side, that may precede the fork of request.
+func findSharedEnd(request split.Split, status shard.Status) gtid.GTID {
+	last := status.History.Last()
+	isBeforeFork := last.Epoch.Generation() < request.ChildEpoch.Generation()
+	switch fork := status.Ownership.FindFork(request.Child); {
+	case fork != nil && (!fork.IsImposed || !isBeforeFork):
+		return fork.Last
+	case isBeforeFork:
+		return last
+	}
+	return gtid.GTID{}
+}
+
+// DescribeSharedFrames returns the lines of a recovery's plan for frames.
+func DescribeSharedFrames(frames adminapi.SharedFrames) []string {
+	if frames.End.Sequence == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("take the transactions up to gtid=%s from shard %d, which shares them; if that has no primary, it needs a forced failover too", frames.End, frames.Shard)}
+}
+
+// ReopenSplit returns the step that lets the nodes of source, whose forced failover has frames, reach those of child again.
+func ReopenSplit(source, child Shard, frames adminapi.SharedFrames) SplitAction {
+	if state := child.Layout.Split; frames.End.Sequence == 0 || frames.Shard != child.ID || state == nil || state.Phase != topology.SplitDone {
+		return SplitAction{}
+	}
+	return SplitView{Source: source, Child: child}.editLayout(func(layout *topology.Layout, state *topology.SplitState) {
+		state.Phase, layout.Source = topology.SplitForked, &topology.SplitSource{Shard: source.ID}
+	})
+}
