@@ -124,7 +124,7 @@ func (f *backupFlags) prepareShards(command *cobra.Command) (shardOptions []back
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= len(status.Shards) }); index >= 0 {
+	if index := slices.IndexFunc(f.shards, func(shard int) bool { _, found := status.FindShard(shard); return !found }); index >= 0 {
 		return nil, fmt.Errorf("--shard=%d: the cluster has shard_count=%d", f.shards[index], len(status.Shards))
 	}
 	for _, shard := range status.Shards {
@@ -156,6 +156,9 @@ func (f *backupFlags) listShards(command *cobra.Command, controllers *adminapi.C
 	}
 	status = adminapi.Status{ClusterID: cluster.ID, Shards: make([]adminapi.ShardStatus, cluster.ShardCount)}
 	for _, node := range cluster.Nodes {
+		if node.Shard >= cluster.ShardCount {
+			continue // Only the controllers know whether a split has created it.
+		}
 		shard := &status.Shards[node.Shard]
 		shard.ID, shard.Nodes = node.Shard, append(shard.Nodes, adminapi.NodeStatus{ID: node.ID, Role: node.Role, Region: node.Region, AdminAddress: node.Admin.Address})
 	}

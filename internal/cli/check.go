@@ -16,13 +16,15 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/checker"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 const checkHelp = `Send payments and reads to every node, record each request and reply, and check
 the record against the promises of docs/guarantees.md. Inject faults meanwhile by
 any means, and end them before --duration does. An interrupt ends the load early.
 With two or more shards and no --payment-retention, it also pays between them, and
-checks that money is conserved.
+checks that money is conserved. Its keys may move in a split; the nodes of their old
+shard are then listed as not serving the last write.
 
 The exit status is 0 if all promises held. The run leaves its payments behind,
 under a new hash tag {check-...}.`
@@ -123,9 +125,16 @@ func (c *checkCommand) connectToCluster(ctx context.Context) (admin *adminapi.Cl
 
 func (c *checkCommand) buildOptions(status adminapi.Status, shard int) checker.Options {
 	options := c.options
-	options.Shard, options.ShardCount = shard, len(status.Shards)
+	options.Shard, options.ShardCount, options.FollowsSplits = shard, len(status.Shards), len(status.Spares) > 0
+	if len(status.Shards[0].Slots) > 0 { // Release 0.4.0 reports none.
+		options.SlotsByShard = make(map[int]hashslot.Ranges)
+		for _, other := range status.Shards {
+			options.SlotsByShard[other.ID] = other.Slots
+		}
+	}
 	options.TLS, options.Username, options.Password = c.credentials.TLS, c.credentials.Username, c.credentials.Password
-	for _, node := range status.Shards[shard].Nodes {
+	shardStatus, _ := status.FindShard(shard)
+	for _, node := range shardStatus.Nodes {
 		options.Nodes = append(options.Nodes, checker.Node{ID: node.ID, Address: node.Address})
 	}
 	return options
@@ -144,7 +153,7 @@ func (c *checkCommand) readBackShards(ctx context.Context) ([]*checker.Record, e
 		return nil, err
 	}
 	for _, record := range records {
-		if record.Shard < 0 || record.Shard >= len(status.Shards) {
+		if _, found := status.FindShard(record.Shard); !found {
 			return nil, fmt.Errorf("cannot read shard=%d from a cluster with shard_count=%d", record.Shard, len(status.Shards))
 		}
 		if err := checker.ReadBack(ctx, c.buildOptions(status, record.Shard), record); err != nil {
@@ -165,7 +174,7 @@ func (c *checkCommand) recordShards(command *cobra.Command) ([]*checker.Record, 
 			c.shards = append(c.shards, shard.ID)
 		}
 	}
-	if len(c.shards) == 0 || slices.Min(c.shards) < 0 || slices.Max(c.shards) >= len(status.Shards) {
+	if len(c.shards) == 0 || slices.ContainsFunc(c.shards, func(shard int) bool { _, found := status.FindShard(shard); return !found }) {
 		return nil, fmt.Errorf("cannot check shards=%v of a cluster with shard_count=%d", c.shards, len(status.Shards))
 	}
 	if len(c.shards) > 1 {

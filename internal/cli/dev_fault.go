@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 )
@@ -133,8 +134,11 @@ func resolveFaultTargets(ctx context.Context, cluster *devcluster.Cluster, argum
 			continue
 		}
 		shard, err := strconv.Atoi(shardText)
-		if hasShard && err != nil || shard < 0 || shard >= cluster.Config.ShardCount {
-			return nil, fmt.Errorf("target=%q: expected a shard from 0 to %d after the colon", target, cluster.Config.ShardCount-1)
+		if hasShard && err != nil || shard < 0 {
+			return nil, fmt.Errorf("target=%q: expected a shard number after the colon", target)
+		}
+		if _, err := cluster.Admin.GetShardStatus(ctx, shard); jsonhttp.IsRefusal(err) {
+			return nil, fmt.Errorf("target=%q: %w", target, err)
 		}
 		primary, err := cluster.WaitForPrimary(ctx, shard)
 		if err != nil {

@@ -65,7 +65,7 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.directory, "dir", "", "`directory` for the cluster file, certificates and passwords")
-	flags.IntVar(&f.layout.ShardCount, "shards", 1, "`number` of shards, which cannot change later")
+	flags.IntVar(&f.layout.ShardCount, "shards", 1, "first `number` of shards; cascade split-shard adds more")
 	flags.StringSliceVar(&f.voters, "voter", nil, "`machines` for voters")
 	flags.StringSliceVar(&f.relays, "relay", nil, "`machines` for relays")
 	flags.StringSliceVar(&f.readers, "reader", nil, "`machines` for readers")

@@ -210,6 +210,9 @@ func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report re
 	}
 	plans := map[int]backup.Plan{}
 	for _, node := range nodes {
+		if node.Shard >= cluster.ShardCount {
+			return report, fmt.Errorf("node=%s has shard=%d, and the new cluster has shard_count=%d", node.ID, node.Shard, cluster.ShardCount)
+		}
 		plan, isPlanned := plans[node.Shard]
 		if source.Shard = node.Shard; !isPlanned {
 			if plan, err = source.PlanRestore(ctx, targets[node.Shard]); err != nil {

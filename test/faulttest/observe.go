@@ -41,7 +41,7 @@ func (r *Run) WaitForPrimary() Primary {
 func (r *Run) WaitForSuccessor(old Primary) Primary {
 	r.t.Helper()
 	write, err := r.WaitForOperation(r.NewContext(RecoveryTimeout), func(operation checker.Operation) bool {
-		return operation.IsAcknowledgement() && operation.GTID.Epoch > old.Epoch
+		return operation.IsAcknowledgement() && operation.Route == checker.RouteDirect && operation.GTID.Epoch > old.Epoch
 	})
 	if err != nil {
 		r.t.Fatalf("no write was acknowledged after epoch=%d: %v", old.Epoch, err)

@@ -120,7 +120,7 @@ func (r *reparenter) claimMove() (move, bool) {
 		r.isMoving[r.displacedVoter] = true
 		return move{r.displacedVoter, shard.RoleVoter, adminapi.ToAuto}, true
 	}
-	shardStatus := r.monitor.getLatest().Shards[pickRandom(r.random, r.bench.options.Shards)]
+	shardStatus, _ := r.monitor.getLatest().FindShard(pickRandom(r.random, r.bench.options.Shards))
 	roles := []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader, shard.RoleReader, shard.RoleReader}
 	for _, index := range r.random.Perm(len(roles)) {
 		if roles[index] == shard.RoleVoter && r.displacedVoter != "" {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/gomodule/redigo/redis"
+
+	"example.com/cascade/internal/model/gtid"
 )
 
 // classifyCrossShardError counts a refusal as unknown, because it covers only the library's last attempt.
@@ -129,7 +131,7 @@ func (c *checker) checkCrossShardReplies(payment *CrossShardPayment) {
 	okCount := 0
 	for _, attempt := range payment.Attempts {
 		hasOutcome := func(leg Leg) bool { return leg.Outcome == attempt.Outcome }
-		isConsistent := attempt.Token == payment.Legs[0].Token
+		isConsistent := c.isSameToken(attempt.Token, payment.Legs[0].Token)
 		switch c.CrossShardCounts[attempt.Outcome]++; attempt.Outcome {
 		case OutcomeUnknown:
 			continue
@@ -172,4 +174,12 @@ func (p *CrossShardPayment) addToHistories(histories []accountHistory) {
 			payer.mayFall, payer.hasRisen = append(payer.mayFall, timedAmount{sentAt, leg.Amount}), append(payer.hasRisen, timedAmount{finishedAt, leg.Amount})
 		}
 	}
+}
+
+// isSameToken accepts, if a split may have moved the payer, a reply that names a later shard than the stored token.
+func (c *checker) isSameToken(replied, stored string) bool {
+	repliedToken, repliedErr := gtid.ParseToken(replied)
+	storedToken, storedErr := gtid.ParseToken(stored)
+	return replied == stored ||
+		c.record.FollowsSplits && repliedErr == nil && storedErr == nil && repliedToken.GTID == storedToken.GTID && repliedToken.Shard > storedToken.Shard
 }

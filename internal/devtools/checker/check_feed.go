@@ -45,8 +45,9 @@ func (c *checker) checkFeedRun(run FeedRun, committed map[gtid.GTID]FeedChange) 
 		}
 		previous, isReceived[change.GTID] = change.GTID, true
 	}
+	end := min(run.Last.Sequence, *cmp.Or(c.record.MovedAfter, &run.Last.Sequence))
 	for id := range committed {
-		if run.After.Sequence < id.Sequence && id.Sequence <= run.Last.Sequence && !isReceived[id] {
+		if run.After.Sequence < id.Sequence && id.Sequence <= end && !isReceived[id] {
 			c.addViolation(PromiseFeed, "%s lacks the committed gtid=%s", name, id)
 		}
 	}

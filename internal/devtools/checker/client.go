@@ -43,7 +43,7 @@ func (c *client) run(ctx context.Context) {
 			redirectAddress = c.runConnection(ctx, connection)
 		}
 		if !c.isAttached {
-			c.nodeIndex = findNextNode(c.nodes, c.nodeIndex, redirectAddress)
+			c.nodes, c.nodeIndex = c.recorder.findNextNode(c.nodes, c.nodeIndex, redirectAddress)
 		}
 		if redirectAddress == "" {
 			wakeup.Sleep(ctx, redialInterval)
@@ -52,11 +52,15 @@ func (c *client) run(ctx context.Context) {
 }
 
 // findNextNode returns the index of the node at redirectAddress, or else the one after current.
-func findNextNode(nodes []Node, current int, redirectAddress string) int {
+// With Options.FollowsSplits, it adds a node that nodes lack.
+func (r *Recorder) findNextNode(nodes []Node, current int, redirectAddress string) ([]Node, int) {
 	if index := slices.IndexFunc(nodes, func(node Node) bool { return node.Address == redirectAddress }); index >= 0 {
-		return index
+		return nodes, index
 	}
-	return (current + 1) % len(nodes)
+	if redirectAddress != "" && r.options.FollowsSplits {
+		return append(slices.Clip(nodes), Node{ID: redirectAddress, Address: redirectAddress}), len(nodes)
+	}
+	return nodes, (current + 1) % len(nodes)
 }
 
 // parseRedirect returns the address in a MOVED error, or "" for any other err.

@@ -74,7 +74,7 @@ func (w *workload) encodeCommand(operation *Operation) (string, []any) {
 		accounts = append(accounts, w.formatKey(accountSpace, account))
 	}
 	if operation.Kind == KindTokenRead || operation.Kind == KindForeignRead {
-		return "READAFTER", append([]any{accounts[0], gtid.Token{Shard: w.shard, GTID: operation.GTID}.String(), "MGET"}, accounts...)
+		return "READAFTER", append([]any{accounts[0], gtid.Token{Shard: w.shard + operation.shardOffset, GTID: operation.GTID}.String(), "MGET"}, accounts...)
 	}
 	return "MGET", accounts
 }
@@ -208,9 +208,9 @@ func (w *workload) decodePayment(operation *Operation, reply any) error {
 
 func (w *workload) decodeToken(operation *Operation, text string) error {
 	token, err := gtid.ParseToken(text)
-	if err == nil && token.Shard != w.shard {
+	if err == nil && token.Shard != w.shard && (!w.followsSplits || token.Shard < w.shard) {
 		err = fmt.Errorf("expected a token of shard=%d", w.shard)
 	}
-	operation.GTID = token.GTID
+	operation.GTID, operation.shardOffset = token.GTID, token.Shard-w.shard
 	return err
 }

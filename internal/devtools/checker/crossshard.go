@@ -7,14 +7,12 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/model/hashslot"
 )
 
 // Payments between shards have accounts of their own, each with its own hash tag. Only those of the recorded
@@ -106,13 +104,9 @@ type crossShardLoad struct {
 }
 
 func newCrossShardLoad(r *Recorder) *crossShardLoad {
-	record, slots := new(CrossShardRecord), hashslot.NewEvenMap(r.options.ShardCount)
+	record := new(CrossShardRecord)
 	addAccount := func(shard int, isAbsent bool) {
-		key := ""
-		for key == "" || slots.GetKeyOwner(key) != shard {
-			key = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
-		}
-		record.Accounts = append(record.Accounts, Account{Key: key, Shard: shard, IsAbsent: isAbsent})
+		record.Accounts = append(record.Accounts, Account{Key: r.options.drawHashTag(shard), Shard: shard, IsAbsent: isAbsent})
 	}
 	for range payerCount {
 		addAccount(r.options.Shard, false)

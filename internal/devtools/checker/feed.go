@@ -175,7 +175,9 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 // finishFeeds gives the roaming consumer until ctx ends to reach the last
 // acknowledged write. It has no run if no node has had the command.
 func (r *Recorder) finishFeeds(ctx context.Context) {
-	if roaming, last := r.consumers[0], r.workload.lastAcknowledged; len(roaming.runs) > 0 {
+	if r.workload.shardOffset > 0 {
+		r.record.MovedAfter = r.findLastUnmoved()
+	} else if roaming, last := r.consumers[0], r.workload.lastAcknowledged; len(roaming.runs) > 0 {
 		if roaming.run(ctx, last.Sequence); !roaming.hasReached(last.Sequence) {
 			roaming.runs[len(roaming.runs)-1].Error = fmt.Sprintf("no node served the acknowledged gtid=%s", last)
 		}
@@ -183,4 +185,15 @@ func (r *Recorder) finishFeeds(ctx context.Context) {
 	for _, c := range r.consumers {
 		r.record.Feeds = append(r.record.Feeds, c.runs...)
 	}
+}
+
+// findLastUnmoved returns the last sequence that the record's own shard has acknowledged.
+func (r *Recorder) findLastUnmoved() *gtid.Sequence {
+	var last gtid.Sequence
+	for _, operation := range r.ListOperations() {
+		if operation.IsAcknowledgement() && operation.shardOffset == 0 {
+			last = max(last, operation.GTID.Sequence)
+		}
+	}
+	return &last
 }

@@ -51,7 +51,7 @@ func ReadBack(ctx context.Context, options Options, record *Record) error {
 	if record.Keys.Prefix == "" || len(record.Keys.PaymentTimes) != len(record.Payments) {
 		return fmt.Errorf("the record of shard=%d does not name its keys; make a new one", record.Shard)
 	}
-	r := &Recorder{options: options, record: *record, workload: &workload{Keys: record.Keys, shard: record.Shard, payments: record.Payments}}
+	r := &Recorder{options: options, record: *record, workload: &workload{Keys: record.Keys, shard: record.Shard, followsSplits: options.FollowsSplits, payments: record.Payments}}
 	for index, payment := range record.Payments {
 		record.Payments[index] = Payment{Terms: payment.Terms, Outcome: OutcomeAbsent}
 	}
@@ -196,8 +196,8 @@ func (c *connection) executeBatch(operations []Operation) error {
 
 // retryOnPrimary runs attempt on one node after another, following redirects, until it succeeds.
 func (r *Recorder) retryOnPrimary(ctx context.Context, attempt func(*connection) error) error {
-	for index := 0; ; {
-		node := r.options.Nodes[index]
+	for nodes, index := r.options.Nodes, 0; ; {
+		node := nodes[index]
 		connection, err := r.dial(ctx, node, RouteDirect, readBackTimeout)
 		if err == nil {
 			err = attempt(connection)
@@ -209,6 +209,6 @@ func (r *Recorder) retryOnPrimary(ctx context.Context, attempt func(*connection)
 		if !wakeup.Sleep(ctx, redialInterval) {
 			return fmt.Errorf("%w; last attempt on node=%s: %w", context.Cause(ctx), node.ID, err)
 		}
-		index = findNextNode(r.options.Nodes, index, parseRedirect(err))
+		nodes, index = r.findNextNode(nodes, index, parseRedirect(err))
 	}
 }

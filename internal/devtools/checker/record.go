@@ -127,6 +127,8 @@ type Operation struct {
 
 	requestCount int
 	isAtomic     bool
+	// shardOffset is how far the shard of the token with GTID is above the record's. Only a split raises it.
+	shardOffset int
 }
 
 func (o *Operation) String() string {
@@ -222,6 +224,10 @@ type Record struct {
 	Feeds         []FeedRun   `json:"feeds,omitempty"`
 	// PlainWriteCounts holds how often each plain write has executed.
 	PlainWriteCounts []int64 `json:"plain_write_counts,omitempty"`
+	// FollowsSplits is that of the Options.
+	FollowsSplits bool `json:"follows_splits,omitempty"`
+	// MovedAfter is nil unless a split has moved the keys. Later transactions may be in the feed of another shard.
+	MovedAfter *gtid.Sequence `json:"moved_after,omitempty"`
 	// CrossShard is nil without Options.PayeeShards.
 	CrossShard *CrossShardRecord `json:"cross_shard,omitempty"`
 	// UnverifiedNodes did not serve the last acknowledged write after the load.

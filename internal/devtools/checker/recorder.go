@@ -3,14 +3,17 @@ package checker
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 const (
@@ -42,6 +45,10 @@ type Node struct{ ID, Address string }
 // Options configures a Recorder.
 type Options struct {
 	Shard, ShardCount int
+	// SlotsByShard, unless nil, replaces the even shares of ShardCount as the slots from which each shard's keys are chosen.
+	SlotsByShard map[int]hashslot.Ranges
+	// FollowsSplits lets a split move the keys to a new shard, whose nodes need not be in Nodes. The change feed is then checked only up to that move.
+	FollowsSplits bool
 	// Nodes lists every node of the shard.
 	Nodes []Node
 	// TLS, Username and Password are optional.
@@ -64,6 +71,22 @@ type Options struct {
 	PaymentRetention time.Duration
 }
 
+func (o Options) listSlots(shard int) hashslot.Ranges {
+	if o.SlotsByShard != nil || o.ShardCount < 1 {
+		return o.SlotsByShard[shard]
+	}
+	return hashslot.NewEvenMap(o.ShardCount).ListRanges(shard)
+}
+
+// drawHashTag returns a new hash tag, with its braces, in the slots of shard.
+func (o Options) drawHashTag(shard int) string {
+	for slots := o.listSlots(shard); ; {
+		if tag := "{check-" + strings.ToLower(rand.Text()[:10]) + "}"; slots.Contains(hashslot.Compute([]byte(tag))) {
+			return tag
+		}
+	}
+}
+
 // Recorder sends load to one shard and records it. It is safe for concurrent use.
 type Recorder struct {
 	options         Options
@@ -83,7 +106,7 @@ type Recorder struct {
 // StartRecorder creates accounts under a new hash tag and starts the load, which
 // runs until StopLoad or Finish. ctx bounds only the start.
 func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
-	if len(options.Nodes) == 0 || options.Shard < 0 || options.Shard >= options.ShardCount || options.Rate < 0 || options.MemoSize < 0 {
+	if len(options.Nodes) == 0 || len(options.listSlots(options.Shard)) == 0 || options.Rate < 0 || options.MemoSize < 0 {
 		return nil, fmt.Errorf("record shard=%d of shard_count=%d with node_count=%d rate=%d memo_size=%d: expected an existing shard and no negative value",
 			options.Shard, options.ShardCount, len(options.Nodes), options.Rate, options.MemoSize)
 	}
@@ -92,7 +115,7 @@ func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
 		workload: newWorkload(options),
 		record: Record{
 			Version: formatVersion, Shard: options.Shard, Seed: options.Seed, StartedAt: time.Now(),
-			Gateways: options.Gateways, PaymentRetention: options.PaymentRetention,
+			Gateways: options.Gateways, PaymentRetention: options.PaymentRetention, FollowsSplits: options.FollowsSplits,
 		},
 	}
 	r.consumers = r.newConsumers()

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/hashslot"
 )
 
 const (
@@ -45,7 +43,7 @@ type workload struct {
 	isRestricted, precedesUpgrade bool
 	shard                         int
 	startedAt                     time.Time
-	hasExpiry                     bool
+	hasExpiry, followsSplits      bool
 
 	mutex           sync.Mutex
 	hasAtomic       bool
@@ -57,7 +55,9 @@ type workload struct {
 	retries            chan int
 	registerWriteCount int
 	lastAcknowledged   gtid.GTID
-	increments         []increment
+	// shardOffset is how far the shard of that acknowledgement is above shard.
+	shardOffset int
+	increments  []increment
 	// counterValue is the highest that a reply has shown.
 	counterValue       int64
 	incrementRetries   chan int
@@ -70,14 +70,13 @@ func newWorkload(options Options) *workload {
 		random:             mathrand.New(mathrand.NewPCG(options.Seed, uint64(options.Shard))),
 		retries:            make(chan int, retryQueueSize),
 		incrementRetries:   make(chan int, retryQueueSize),
+		followsSplits:      options.FollowsSplits,
 		startedAt:          time.Now(),
 		hasExpiry:          options.PaymentRetention > 0,
 		isDeclined:         map[int]bool{},
 		isIncrementUnknown: map[int]bool{},
 	}
-	for slots := hashslot.NewEvenMap(options.ShardCount); w.Prefix == "" || slots.GetKeyOwner(w.Prefix) != options.Shard; {
-		w.Prefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
-	}
+	w.Prefix = options.drawHashTag(options.Shard)
 	w.Memo = make([]byte, options.MemoSize)
 	_, _ = rand.Read(w.Memo) // It never fails.
 	return w
@@ -111,6 +110,9 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 		w.chooseIncrement(&operation)
 	case KindForeignRead:
 		operation.GTID = gtid.GTID{Epoch: w.lastAcknowledged.Epoch + 1, Sequence: w.lastAcknowledged.Sequence}
+		if operation.shardOffset = w.shardOffset; w.followsSplits {
+			operation.GTID.Epoch = w.lastAcknowledged.Epoch - 1 // A child takes any later token of its source for the fork.
+		}
 	case KindTransfer:
 		operation.Payment = w.choosePaymentToSend()
 		operation.isAtomic = w.chooseAtomic()
@@ -124,7 +126,7 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 	case KindGetRegister:
 		operation.Register = max(0, w.registerWriteCount/writesPerRegister-w.random.IntN(recentRegisterCount))
 	case KindTokenRead:
-		operation.GTID = w.lastAcknowledged
+		operation.GTID, operation.shardOffset = w.lastAcknowledged, w.shardOffset
 	}
 	return operation
 }
@@ -169,7 +171,7 @@ func (w *workload) observeOutcome(operation *Operation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
-		w.lastAcknowledged = operation.GTID
+		w.lastAcknowledged, w.shardOffset = operation.GTID, operation.shardOffset
 	}
 	w.hasAtomic = w.hasAtomic || operation.Error == formCode
 	if operation.isCounterTransaction() && operation.isAnswered() {

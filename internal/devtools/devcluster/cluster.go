@@ -109,7 +109,8 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 func (c *Cluster) startShards(ctx context.Context) error {
 	nodeIDs := make([][]string, c.Config.ShardCount)
 	for _, node := range c.Config.Nodes {
-		nodeIDs[node.Shard] = append(nodeIDs[node.Shard], node.ID)
+		shard := min(node.Shard, len(nodeIDs)-1) // The nodes of splits start last.
+		nodeIDs[shard] = append(nodeIDs[shard], node.ID)
 	}
 	for shard := range nodeIDs {
 		if shard >= maxStartingShardCount {

@@ -68,7 +68,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	}
 	v.checkStandbyControllers(c)
 	for index, node := range c.Nodes {
-		v.checkNode(c.getNodeKey(index), node, c.ShardCount)
+		v.checkNode(c.getNodeKey(index), node, c)
 	}
 	v.checkSpares(c)
 	v.checkRebalance(c.Settings)
@@ -144,9 +144,10 @@ func (v *validator) checkProcess(key string, process Process) {
 	v.checkUnique("directory on "+process.Host, key+".data_directory", process.DataDirectory)
 }
 
-func (v *validator) checkNode(key string, node Node, shardCount int) {
+func (v *validator) checkNode(key string, node Node, c *Cluster) {
 	v.checkProcess(key, node.Process)
-	v.check(node.Shard >= 0 && node.Shard < shardCount, key+".shard", node.Shard, "expected 0 to %d, as shard_count=%d", shardCount-1, shardCount)
+	mayBeChild := len(c.SpareNodes) > 0 && node.Shard < MaxShardCount // A split needs spare nodes.
+	v.check(node.Shard >= 0 && (node.Shard < c.ShardCount || mayBeChild), key+".shard", node.Shard, "expected 0 to %d, as shard_count=%d", c.ShardCount-1, c.ShardCount)
 	isKnownRole := node.Role == shard.RoleVoter || node.Role == shard.RoleRelay || node.Role == shard.RoleReader
 	v.check(isKnownRole, key+".role", node.Role, "expected voter, relay or reader")
 }
@@ -178,7 +179,7 @@ func (v *validator) checkShards(c *Cluster) {
 	voters := make([][]durability.Member, c.ShardCount)
 	candidates := make([]string, c.ShardCount)
 	for _, node := range c.Nodes {
-		if node.Role != shard.RoleVoter {
+		if node.Role != shard.RoleVoter || node.Shard >= c.ShardCount {
 			continue
 		}
 		voters[node.Shard] = append(voters[node.Shard], durability.Member{ID: node.ID, Zone: node.Zone, Region: node.Region})

@@ -19,6 +19,7 @@ type observation struct {
 	// groups has the group of each controller.
 	groups    map[string]string
 	shards    []adminapi.ShardStatus
+	splits    []adminapi.SplitStatus
 	processes map[string]process
 }
 
@@ -43,7 +44,7 @@ func (r Rollout) observeCluster(ctx context.Context) (observation, error) {
 		current.controllers, current.processes[controller.ID] = append(current.controllers, status), observed
 	}
 	status, err := r.Admin.GetStatus(ctx)
-	current.shards = status.Shards
+	current.shards, current.splits = status.Shards, status.Splits
 	for _, node := range current.listNodes() {
 		current.processes[node.ID] = describeNode(node)
 	}

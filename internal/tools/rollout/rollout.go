@@ -15,6 +15,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -110,6 +111,11 @@ func (r Rollout) checkPlan(ctx context.Context, current observation, steps []Ste
 		if status.FormatVersion != 0 && status.FormatVersion < shard.MinFormatVersion {
 			return fmt.Errorf("shard=%d has format_version=%d, and this build runs only at format_version=%d or later; upgrade to 0.4.0 first, or stop the whole cluster for the upgrade",
 				status.ID, status.FormatVersion, shard.MinFormatVersion)
+		}
+	}
+	for _, split := range current.splits {
+		if split.Phase != topology.SplitCanceled && r.Only != KindController {
+			return fmt.Errorf("the split of shard=%d is %s, and the plan would miss its nodes; wait for operation=%s, or cancel it", split.Source, split.Phase, split.Operation)
 		}
 	}
 	if skippedIDs := steps[0].SkippedIDs; r.From != "" && len(skippedIDs) > 0 {

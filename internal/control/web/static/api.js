@@ -28,6 +28,7 @@
  *
  * @typedef {object} ShardStatus
  * @property {number} id
+ * @property {number[][] | null} slots
  * @property {number} epoch
  * @property {string} primary
  * @property {string[] | null} ack_set
@@ -52,6 +53,7 @@
  * @property {string} controller
  * @property {{id: string, error?: string}[]} controllers
  * @property {{id: string, host: string, zone: string, state: string}[]} [spares]
+ * @property {{source: number, child: number, slots: number[][] | null, phase: string, operation?: string, detail: string}[]} [splits]
  * @property {{reachable: boolean, tolerance?: Tolerance}} store
  * @property {string[]} [warnings]
  *
@@ -68,8 +70,8 @@
  *
  * @typedef {{name: string, operator: boolean}} Identity
  * @typedef {{kind: string, id?: string, dry_run?: boolean, reason?: string, shard?: number,
- *   nodes?: string[], to?: string, target?: string, expected_plan?: string}} OperationRequest
- * @typedef {{shard: number, state: string, changes?: string[], detail?: string}} Step
+ *   nodes?: string[], to?: string, target?: string, slots?: string, expected_plan?: string}} OperationRequest
+ * @typedef {{shard: number, state: string, changes?: string[], detail?: string, split?: {slots: number[][]}}} Step
  * @typedef {{revision: number, request: OperationRequest, state: string, summary: string,
  *   actor: string, plan?: string, result?: string, steps: Step[] | null}} Operation
  */

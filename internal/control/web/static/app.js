@@ -62,7 +62,7 @@ function renderPage() {
     if (selectedID !== String(shard.id)) sections.push(renderWarnings([`The cluster has no shard ${selectedID}. This page shows shard ${shard.id}.`]));
     sections.push(renderAttention(shards, operations, areOperationsCurrent && status.store.reachable),
       html("div", { class: "columns" }, renderFleet(status, shard.id), renderZones(shards), renderTimeline(primaryChanges, status.store.reachable)),
-      renderShard(shard, readParameters().get("node") ?? ""),
+      renderShard(shard, readParameters().get("node") ?? "", Boolean(status.spares)),
       html("div", { class: "columns" }, renderHosts(shards), renderEvents(shard.id, getEventLog(shard.id), status.store.reachable)),
       renderSpares(status));
   }
@@ -127,6 +127,8 @@ function buildProposal(shard, action, target) {
         request: { kind: action, shard: shard.id, to: target },
         choice: { label: "New primary", options: [["", "The best voter"], ...listOptions((node) => node.role === "voter")] },
       };
+    case "split_shard":
+      return { title: `Split shard ${shard.id}`, request: { kind: action, shard: shard.id } };
     default:
       return { title: `${action[0].toUpperCase()}${action.slice(1)} ${target || "the fleet"}`, request: { kind: action, target } };
   }

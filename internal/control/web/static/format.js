@@ -97,3 +97,6 @@ export const renderAction = (label, action, target) => html("button", { "data-ac
 export const renderDrainAction = (label, target, nodes) => nodes.every((node) => node.drained)
   ? renderAction(`Undrain${label}`, "undrain", target)
   : renderAction(`Drain${label}`, "drain", target);
+
+/** @type {(ranges: number[][] | null | undefined) => string} */
+export const formatSlots = (ranges) => (ranges ?? []).map(([first, last]) => (first === last ? first : `${first}-${last}`)).join(",");

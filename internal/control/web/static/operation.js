@@ -3,7 +3,7 @@
 /** @import { Operation, OperationRequest } from "./api.js" */
 import { cancelOperation, describeError, pollOperation, ResponseError, submitOperation } from "./api.js";
 import { findElement, html, patchChildren } from "./dom.js";
-import { renderBadge, renderWarnings } from "./format.js";
+import { formatSlots, renderBadge, renderWarnings } from "./format.js";
 import { replaceParameter } from "./fragment.js";
 
 /**
@@ -114,14 +114,15 @@ export function openOperation(proposal) {
     const preview = await showRevisions("", () => submitOperation({ ...buildRequest(), dry_run: true }));
     if (preview === undefined || preview instanceof ResponseError) return;
     applyButton.disabled = false;
-    applyButton.onclick = () => applyPlan(preview.plan);
+    applyButton.onclick = () => applyPlan(preview);
   };
-  const applyPlan = async (/** @type {string | undefined} */ plan) => {
+  const applyPlan = async (/** @type {Operation} */ { plan, steps }) => {
+    const slots = formatSlots(steps?.[0]?.split?.slots) || undefined; // Another measurement of the load could choose others.
     const id = crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
     choice.disabled = reason.disabled = true;
     showNotice();
     replaceParameter("operation", id);
-    const result = await showRevisions(id, () => submitOperation({ ...buildRequest(), id, reason: reason.value, expected_plan: plan }));
+    const result = await showRevisions(id, () => submitOperation({ ...buildRequest(), id, slots, reason: reason.value, expected_plan: plan }));
     if (result instanceof ResponseError && result.status === 409) {
       replaceParameter("operation", undefined);
       showNotice(`Nothing was changed. ${result.message}.`);

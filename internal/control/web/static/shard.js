@@ -3,8 +3,8 @@
 /** @import { NodeStatus, ShardStatus } from "./api.js" */
 import { html } from "./dom.js";
 import {
-  classifyNode, classifyShard, describeRegionLoss, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatTime, isUnreachable, renderAction,
-  renderBadge, renderDrainAction, renderWarnings,
+  classifyNode, classifyShard, describeRegionLoss, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatSlots, formatTime, isUnreachable,
+  renderAction, renderBadge, renderDrainAction, renderWarnings,
 } from "./format.js";
 import { renderTree } from "./tree.js";
 
@@ -40,8 +40,8 @@ function renderNode(shard, node) {
     renderDrainAction(" host", node.host, [node]));
 }
 
-/** @type {(shard: ShardStatus, selectedID: string) => Element} */
-export function renderShard(shard, selectedID) {
+/** @type {(shard: ShardStatus, selectedID: string, hasSpares: boolean) => Element} */
+export function renderShard(shard, selectedID, hasSpares) {
   const { severity, label } = classifyShard(shard);
   const tolerance = describeTolerance(shard.tolerance, "voter");
   const qualifier = shard.writable ? "" : "last known ";
@@ -54,6 +54,7 @@ export function renderShard(shard, selectedID) {
       renderFacts({
         [`${qualifier}epoch`]: shard.epoch,
         [`${qualifier}primary`]: shard.primary || "none",
+        slots: formatSlots(shard.slots),
         rule: shard.rule,
         "primary region": shard.primary_region,
         "region loss": describeRegionLoss(shard.region_loss),
@@ -62,7 +63,8 @@ export function renderShard(shard, selectedID) {
         format: shard.format_version,
         upgrade: shard.format_detail,
       }),
-      renderAction("Switch over", "switchover")),
+      renderAction("Switch over", "switchover"),
+      hasSpares && renderAction("Split", "split_shard")),
     renderWarnings(shard.warnings, severity),
     html("div", { class: "tree" }, renderTree(shard, selectedID)),
     selected ? renderNode(shard, selected) : html("p", { class: "hint" }, "Lines lead from parents to children. ACK marks the ack set. Select a node to inspect or move it."));

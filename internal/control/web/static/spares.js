@@ -1,11 +1,16 @@
-/** The spare hosts, and the automatic replacements. */
+/** The spare hosts, and the splits and automatic replacements that use them. */
 
 /** @import { Status } from "./api.js" */
 import { html } from "./dom.js";
-import { renderBadge } from "./format.js";
+import { formatSlots, renderBadge } from "./format.js";
 
 /** @type {(status: Status) => Element} */
-export function renderSpares({ shards, spares = [] }) {
+export function renderSpares({ shards, spares = [], splits = [] }) {
+  const splitRows = splits.map(({ source, child, slots, phase, detail }) =>
+    html("tr", { "data-name": child },
+      html("th", { scope: "row" }, html("a", { href: `#shard=${source}` }, `split of shard ${source}`)),
+      html("td", {}, renderBadge(phase, "warning")),
+      html("td", { class: "detail" }, `slots ${formatSlots(slots)} to shard ${child}; `, detail)));
   const replacementRows = (shards ?? []).flatMap((shard) => (shard.replacements ?? []).map(({ node, spare, state, detail }) =>
     html("tr", { "data-name": node },
       html("th", { scope: "row" }, html("a", { href: `#shard=${shard.id}` }, node)),
@@ -19,6 +24,7 @@ export function renderSpares({ shards, spares = [] }) {
       states.map((state) => html("td", { class: "number" }, nodes.filter((node) => node.state === state).length))));
   return html("section", { id: "spares", hidden: spares.length === 0 },
     html("h2", {}, "Spare hosts"),
+    splitRows.length > 0 && html("table", { id: "splits" }, html("tbody", {}, splitRows)),
     replacementRows.length > 0 && html("table", { id: "replacements" }, html("tbody", {}, replacementRows)),
     html("table", {},
       html("thead", {}, html("tr", {}, ["host", "zone", ...states].map((heading, index) => html("th", { class: index > 1 && "number" }, heading)))),
