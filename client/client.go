@@ -66,16 +66,18 @@ type Client struct {
 	cancel   context.CancelCauseFunc
 	dialer   *routing.Dialer
 	cluster  *routing.Cluster
-	shards   []*shard
 	// calls counts the calls to primaries. closeMutex keeps it from rising once Close waits for it.
 	calls      sync.WaitGroup
 	closeMutex sync.RWMutex
+
+	// shards maps the index of each shard that has been used to its *shard.
+	shards sync.Map
 
 	mutex              sync.Mutex
 	replicaConnections map[string]*connection // By address.
 }
 
-// Connect learns the cluster's shard count from one of options.Addresses.
+// Connect learns the cluster's slots from one of options.Addresses.
 // Connections to a shard are opened when it is first used.
 func Connect(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Addresses) == 0 {
@@ -95,12 +97,11 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		replicaConnections: map[string]*connection{},
 	}
 	c.cluster = routing.NewCluster(c.dialer, options.Addresses, c.identity)
-	if err := c.cluster.Connect(ctx); err != nil {
-		return nil, err
-	}
+	c.cluster.OnSplit = c.prepareSplit
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
-	for index := range c.cluster.ShardCount() {
-		c.shards = append(c.shards, newShard(c, index))
+	if err := c.cluster.Connect(ctx); err != nil {
+		c.Close()
+		return nil, err
 	}
 	return c, nil
 }
@@ -126,13 +127,15 @@ func (c *Client) tryBeginCall() bool {
 	return true
 }
 
-// ShardCount returns the number of shards in the cluster.
-func (c *Client) ShardCount() int {
-	return len(c.shards)
-}
+// ShardCount returns the number of shards in the cluster, which rises with each split. It includes the
+// indexes that an unfinished or canceled split has skipped, and ListShards does not.
+func (c *Client) ShardCount() int { return c.cluster.ShardCount() }
 
-// ShardIndex returns the shard that owns key. Shard i of N owns the slots in
-// [i*16384/N, (i+1)*16384/N).
+// ListShards returns the indexes of the shards that own slots, in order.
+func (c *Client) ListShards() []int { return c.cluster.GetSlots().ListShards() }
+
+// ShardIndex returns the shard that owns key at present. Until the first split,
+// shard i of N owns the slots in [i*16384/N, (i+1)*16384/N).
 func (c *Client) ShardIndex(key string) int {
 	return c.cluster.GetSlots().GetKeyOwner(key)
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -17,7 +18,9 @@ import (
 // request is a command or a transaction for a primary. It must be safe to execute twice.
 type request struct {
 	routing.Request
-	// shard is nil if the command has no key.
+	slot   int
+	hasKey bool
+	// Both are nil unless the request has been submitted.
 	shard  *shard
 	stream *routing.Stream
 	reply  Reply
@@ -28,7 +31,7 @@ type request struct {
 }
 
 // addCommand appends command, and routes the request by its key, which is command[1].
-func (r *request) addCommand(c *Client, command []string) {
+func (r *request) addCommand(command []string) {
 	size := 0
 	for _, argument := range command {
 		size += len(argument)
@@ -39,7 +42,9 @@ func (r *request) addCommand(c *Client, command []string) {
 	} else if !lacksKey(command) {
 		flags := commandspec.GetFlags(command[0])
 		r.VerifiesFraming = flags&commandspec.FlagElementRange != 0
-		r.IsWrite, r.IsIdempotent, r.shard = r.IsWrite || flags&commandspec.FlagWrite != 0, true, c.shards[c.ShardIndex(command[1])]
+		r.IsWrite, r.IsIdempotent = r.IsWrite || flags&commandspec.FlagWrite != 0, true
+		r.slot, r.hasKey = hashslot.Compute([]byte(command[1])), true
+		r.SetSlot(r.slot)
 		r.AppendStrings(command...)
 	}
 }
@@ -72,14 +77,15 @@ func (c *Client) executeUntil(ctx context.Context, deadline time.Time, requests 
 		}
 	}
 	getDeadline := func() time.Time { return deadline }
+	slots := c.cluster.GetSlots() // One map puts all requests for a key on one stream, which keeps their order through a split.
 	streams, batches := map[*shard]*routing.Stream{}, map[*shard]*routing.Batch{}
 	for index := range requests {
 		request := &requests[index]
-		if !isOpen || request.shard == nil || request.sizeErr != nil || ctx.Err() != nil {
+		if !isOpen || !request.hasKey || request.sizeErr != nil || ctx.Err() != nil {
 			countFinished()
 			continue
 		}
-		if streams[request.shard] == nil {
+		if request.shard = c.getShard(slots.GetOwner(request.slot)); streams[request.shard] == nil {
 			stream, release := request.shard.acquireStream()
 			defer release()
 			streams[request.shard], batches[request.shard] = stream, new(routing.Batch)
@@ -136,7 +142,7 @@ func (r *request) decodeReply(cause error) {
 	switch code := routing.ParseErrorCode(r.Reply); {
 	case r.sizeErr != nil:
 		r.reply = valkey.NewErrorResult(r.sizeErr)
-	case r.shard == nil:
+	case !r.hasKey:
 		r.reply = valkey.NewErrorResult(errNoKey)
 	case r.stream == nil:
 		r.reply = valkey.NewErrorResult(cause)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,8 +38,8 @@ var (
 // of JSON objects, one for each transaction, without decoding them.
 func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptions) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
-		if shard < 0 || shard >= len(c.shards) {
-			yield(nil, fmt.Errorf("read changes of shard=%d: the cluster has shard_count=%d", shard, len(c.shards)))
+		if !slices.Contains(c.ListShards(), shard) {
+			yield(nil, fmt.Errorf("read changes of shard=%d: it owns no slots; the cluster has shard_count=%d", shard, c.ShardCount()))
 			return
 		}
 		ctx, cancel := context.WithCancelCause(ctx)
@@ -49,7 +50,7 @@ func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptio
 		var err error
 		go func() {
 			defer close(batches)
-			err = (&feed{shard: c.shards[shard], ChangeOptions: options}).run(ctx, batches)
+			err = (&feed{shard: c.getShard(shard), ChangeOptions: options}).run(ctx, batches)
 		}()
 		for lines := range batches {
 			if !yield(lines, nil) {

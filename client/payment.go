@@ -152,7 +152,7 @@ func (c *Client) transferInMulti(ctx context.Context, legs [][]string) ([]Receip
 	requests := make([]request, 1)
 	requests[0].AppendStrings("MULTI")
 	for _, leg := range legs {
-		requests[0].addCommand(c, leg)
+		requests[0].addCommand(leg)
 	}
 	requests[0].AppendStrings("EXEC")
 	c.execute(ctx, requests)

@@ -18,7 +18,7 @@ const pendingRetryInterval = 100 * time.Millisecond
 func (c *Client) executePayments(ctx context.Context, count int, buildCommand func(index int) []string) []request {
 	requests, sentAt, deadline := make([]request, count), time.Now(), c.computeDeadline(ctx)
 	for index := range requests {
-		requests[index].addCommand(c, buildCommand(index))
+		requests[index].addCommand(buildCommand(index))
 	}
 	c.executeUntil(ctx, deadline, requests)
 	var pendingIndexes []int
@@ -37,7 +37,7 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 		}
 		repetitions := make([]request, len(pendingIndexes))
 		for offset, index := range pendingIndexes {
-			repetitions[offset].addCommand(c, buildCommand(index))
+			repetitions[offset].addCommand(buildCommand(index))
 		}
 		sentAt = time.Now()
 		c.executeUntil(ctx, deadline, repetitions)

@@ -29,7 +29,7 @@ func (c *Client) Read(ctx context.Context, command ...string) Reply {
 func (c *Client) ReadBatch(ctx context.Context, commands [][]string) []Reply {
 	requests := make([]request, len(commands))
 	for index, command := range commands {
-		requests[index].addCommand(c, command)
+		requests[index].addCommand(command)
 	}
 	c.execute(ctx, requests)
 	replies := make([]Reply, len(commands))
@@ -47,13 +47,32 @@ func (c *Client) ReadAfter(ctx context.Context, token Token, command ...string) 
 	return c.ReadAfterBatch(ctx, token, [][]string{command})[0]
 }
 
-// ReadAfterBatch pipelines commands as ReadAfter would run them. They must
-// belong to one shard.
+// ReadAfterBatch pipelines commands as ReadAfter would run them. Their keys
+// must belong to the shard of token, or to shards that were split from it.
 func (c *Client) ReadAfterBatch(ctx context.Context, token Token, commands [][]string) []Reply {
 	if len(commands) == 0 || slices.ContainsFunc(commands, lacksKey) {
 		return repeatError(errNoKey, len(commands))
 	}
-	shard := c.shards[c.ShardIndex(commands[0][1])]
+	slots, indexesByShard := c.cluster.GetSlots(), map[int][]int{}
+	for index, command := range commands {
+		owner := slots.GetKeyOwner(command[1])
+		indexesByShard[owner] = append(indexesByShard[owner], index)
+	}
+	replies := make([]Reply, len(commands))
+	for owner, indexes := range indexesByShard {
+		selected := make([][]string, len(indexes))
+		for offset, index := range indexes {
+			selected[offset] = commands[index]
+		}
+		for offset, reply := range c.readOnReplicas(ctx, c.getShard(owner), token, selected) {
+			replies[indexes[offset]] = reply
+		}
+	}
+	return replies
+}
+
+// readOnReplicas starts again on the new owners if shard turns out to have been split.
+func (c *Client) readOnReplicas(ctx context.Context, shard *shard, token Token, commands [][]string) []Reply {
 	members, err := shard.listMembers(ctx)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return repeatError(err, len(commands))
@@ -66,6 +85,13 @@ func (c *Client) ReadAfterBatch(ctx context.Context, token Token, commands [][]s
 		}
 		if !shouldRetry || errors.Is(ctx.Err(), context.Canceled) {
 			return replies
+		}
+		hasMoved := func(command []string) bool { return c.ShardIndex(command[1]) != shard.index }
+		if !slices.ContainsFunc(commands, hasMoved) && slices.ContainsFunc(replies, isRedirect) {
+			c.cluster.MergeSlots(c.getReplicaConnection(address).send(ctx, []string{"CASCADE.ROUTE", "0"})[0])
+		}
+		if slices.ContainsFunc(commands, hasMoved) {
+			return c.ReadAfterBatch(ctx, token, commands)
 		}
 		shard.recordFailure(address)
 		if attempt == replicaAttemptCount || ctx.Err() != nil {
@@ -103,6 +129,8 @@ func (c *Client) readOnNode(ctx context.Context, address string, token Token, co
 	}
 	return replies, shouldRetry
 }
+
+func isRedirect(reply Reply) bool { return getErrorCode(reply.Error()) == errorcode.Moved }
 
 // isReplicaFailure reports whether another node may give a better reply.
 func isReplicaFailure(reply Reply) bool {

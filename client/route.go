@@ -13,7 +13,7 @@ type Route = routing.Route
 
 // GetRoute returns the route of a shard. It waits only on the shard's first use.
 func (c *Client) GetRoute(ctx context.Context, shardIndex int) (Route, error) {
-	if _, err := c.shards[shardIndex].listMembers(ctx); err != nil {
+	if _, err := c.getShard(shardIndex).listMembers(ctx); err != nil {
 		return Route{}, err
 	}
 	route := c.cluster.GetShard(shardIndex).GetRoute()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/serving/routing"
@@ -26,6 +27,7 @@ type shard struct {
 	// getStreams opens the streams to the primary on first use, and puts them in idleStreams.
 	getStreams  func() []*routing.Stream
 	idleStreams chan *routing.Stream
+	hasStreams  atomic.Bool
 
 	mutex    sync.Mutex
 	failures map[string]failure // By address.
@@ -39,15 +41,27 @@ type failure struct {
 	isProbing bool
 }
 
-func newShard(client *Client, index int) *shard {
-	s := &shard{client: client, index: index, idleStreams: make(chan *routing.Stream, client.options.ConnectionCount), failures: map[string]failure{}}
-	s.getStreams = sync.OnceValue(s.openStreams)
-	return s
+func (c *Client) getShard(index int) *shard {
+	existing, isFound := c.shards.Load(index)
+	if !isFound {
+		s := &shard{client: c, index: index, idleStreams: make(chan *routing.Stream, c.options.ConnectionCount), failures: map[string]failure{}}
+		s.getStreams = sync.OnceValue(s.openStreams)
+		existing, _ = c.shards.LoadOrStore(index, s)
+	}
+	return existing.(*shard)
+}
+
+// prepareSplit opens the streams to child if source has some, so that the cutover waits for no handshake.
+func (c *Client) prepareSplit(source, child int) {
+	if c.getShard(source).hasStreams.Load() {
+		c.getShard(child).getStreams()
+	}
 }
 
 func (s *shard) getRouting() *routing.Shard { return s.client.cluster.GetShard(s.index) }
 
 func (s *shard) openStreams() []*routing.Stream {
+	s.hasStreams.Store(true)
 	streams := make([]*routing.Stream, cap(s.idleStreams))
 	for index := range streams {
 		options := routing.StreamOptions{Identity: s.client.identity, HasStandby: index < maxStandbyCount}

@@ -39,7 +39,7 @@ func (c *Client) WriteWithID(ctx context.Context, id RequestID, command ...strin
 	}
 	prefix := []string{"IDEMPOTENT", command[1], strconv.FormatInt(id.IssuedAt.UnixMilli(), 10), id.Name}
 	requests := make([]request, 1)
-	requests[0].addCommand(c, append(prefix, command...))
+	requests[0].addCommand(append(prefix, command...))
 	c.execute(ctx, requests)
 	reply, token, err := splitTokenReply(requests[0].reply)
 	if err != nil {

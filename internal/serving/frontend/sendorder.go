@@ -19,6 +19,7 @@ type Request struct {
 // Describe sets all that follows from call, except its commands.
 func (r *Request) Describe(call *command.Call) {
 	r.IsWrite, r.IsIdempotent, r.VerifiesFraming = call.IsWrite(), call.IsIdempotent(), call.MayBeLarge()
+	r.SetSlot(call.Slot())
 	r.IsDataRead, r.MayBeResent, r.isPayment = !r.IsWrite, call.MayBeResent(), call.Name() == "transfer"
 	// A retry of an idempotent transaction would repeat its reads after its writes.
 	r.RecordsReply = r.IsWrite && call.Name() == "exec"

@@ -50,7 +50,7 @@ type connection struct {
 func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *connection {
 	c := &connection{gateway: g}
 	c.Open(ctx, socket, c, frontend.Options{Loop: g.loop, Memory: g.memory, TLS: g.TLS})
-	c.pipeline = pipeline{upstreams: g.upstreams, memory: g.memory, quota: &c.Quota, output: &c.Output, requestTimeout: g.RequestTimeout, progressed: wakeup.New()}
+	c.pipeline = pipeline{upstreams: g.upstreams, memory: g.memory, quota: &c.Quota, output: &c.Output, requestTimeout: g.RequestTimeout, progressed: wakeup.New(), shards: map[int]*shardState{}}
 	c.session = session{gateway: g, socket: socket, transport: c.Transport, pipeline: &c.pipeline, backlog: &c.Backlog}
 	c.session.initialize()
 	return c

@@ -57,7 +57,7 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 			return true
 		}
 	}
-	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
+	state, key := next.state, p.selectUpstreamLocked(next)
 	switch current := state.current; {
 	case !state.order.MaySend(&next.Request), state.repeatedCount > 0:
 		return false
@@ -71,7 +71,7 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 		return false
 	case current.class == classDedicated && state.order.Count >= state.window.getSize():
 		return false
-	case current.class == classDedicated && state.hasReply && p.upstreams.listLenders()[next.shard].hasWaiters.Load():
+	case current.class == classDedicated && state.hasReply && p.upstreams.getShard(next.shard).lender.hasWaiters.Load():
 		return false // An endless pipeline must not keep the loan.
 	}
 	state.order.Add(&next.Request)
@@ -96,7 +96,7 @@ func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
 
 // borrowLocked returns nil if the client has to wait for a dedicated upstream.
 func (p *pipeline) borrowLocked(key upstreamKey) (borrowed *upstream) {
-	switch state := &p.shards[key.shard]; {
+	switch state := p.shards[key.shard]; {
 	case state.loan != nil && state.loan.upstreamKey == key:
 		borrowed, state.loan = state.loan, nil
 	case !state.awaitsLoan.Load():
@@ -110,8 +110,8 @@ func (p *pipeline) borrowLocked(key upstreamKey) (borrowed *upstream) {
 func (p *pipeline) acceptLoan(lent *upstream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	state := &p.shards[lent.shard]
-	if answeredAt := p.upstreams.listLenders()[lent.shard].answeredAt.Load(); answeredAt != nil {
+	state := p.shards[lent.shard]
+	if answeredAt := p.upstreams.getShard(lent.shard).lender.answeredAt.Load(); answeredAt != nil {
 		state.repliedAt.Store(answeredAt)
 	}
 	state.loan = lent
@@ -130,7 +130,7 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 		p.hasSlowReads = true
 		p.upstreams.retire(answered.upstream)
 	}
-	state := &p.shards[answered.shard]
+	state := answered.state
 	// A reply from before the repetition of an earlier read would be older than that read's.
 	isOutdated := state.repeatedCount > 0 && answered.MayReadAgain()
 	switch {

@@ -29,7 +29,7 @@ type loanRequest struct {
 
 // borrow returns an upstream of key, or nil. In that case it calls borrower.acceptLoan later, in the order of the requests.
 func (p *upstreamPool) borrow(key upstreamKey, borrower *pipeline) *upstream {
-	l := &p.listLenders()[key.shard]
+	l := &p.getShard(key.shard).lender
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.lentCount < maxDedicatedCount {
@@ -60,7 +60,7 @@ func (p *upstreamPool) lendLocked(l *lender, request loanRequest) *upstream {
 // endLoan takes back an upstream whose operations are finished. It closes a retired one, which may still owe replies.
 func (p *upstreamPool) endLoan(returned *upstream) {
 	returned.borrower.Store(nil)
-	l := &p.listLenders()[returned.shard]
+	l := &p.getShard(returned.shard).lender
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.lentCount--; returned.isRetired.Load() {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/tracepoint"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -17,8 +18,10 @@ type operation struct {
 	frontend.Request
 	entry    frontend.Entry
 	identity identity
-	shard    int
-	class    trafficClass
+	// The pipeline sets shard, unless slot is command.NoSlot, and state.
+	slot, shard int
+	state       *shardState
+	class       trafficClass
 
 	receivedAt             time.Time
 	burstIndex, pauseIndex uint64
@@ -41,7 +44,7 @@ type operation struct {
 }
 
 func newOperation() *operation {
-	return &operation{Request: frontend.Request{Request: new(routing.Request)}}
+	return &operation{slot: command.NoSlot, Request: frontend.Request{Request: new(routing.Request)}}
 }
 
 // DeliverReplies implements frontend.ReplySource.

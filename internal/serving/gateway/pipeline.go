@@ -12,6 +12,8 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -55,7 +57,11 @@ type pipeline struct {
 	unfinishedCount, unfinishedSize int
 	classCounts                     [classCount]int
 
-	shards []shardState
+	// slots routes the operations. It lags behind a split for as long as isFollowingSplit is set.
+	slots            *hashslot.Map
+	isFollowingSplit bool
+	// shards has the shards that the client has used.
+	shards map[int]*shardState
 	// hasSlowReads is set once a read has delayed a shared upstream.
 	hasSlowReads bool
 	// throttledAt is when a reply last waited for the client to read earlier ones.
@@ -67,9 +73,10 @@ func (p *pipeline) add(added *operation) {
 	added.OnComplete = func() { p.handleReply(added) }
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.shards == nil {
-		p.shards = make([]shardState, p.upstreams.cluster.ShardCount())
+	if p.updateSlotsLocked(); added.slot != command.NoSlot {
+		added.shard = p.slots.GetOwner(added.slot)
 	}
+	added.state = p.getShardLocked(added.shard)
 	if p.addedCount++; len(p.operations) == 0 {
 		p.hasPausedInput.Store(false)
 	}
@@ -78,7 +85,7 @@ func (p *pipeline) add(added *operation) {
 	}
 	if added.IsWrite {
 		added.GetDeadline = func() time.Time { return p.computeDeadline(added) }
-		for _, earlier := range slices.Backward(p.shards[added.shard].unsent) {
+		for _, earlier := range slices.Backward(added.state.unsent) {
 			if !added.RecordReplyOf(&earlier.Request) {
 				break
 			}
@@ -89,7 +96,7 @@ func (p *pipeline) add(added *operation) {
 	p.chargeLocked(added, operationOverhead+added.Size())
 	p.countLocked(added, 1)
 	p.output.AddEntry(&added.entry, added, added.size)
-	state := &p.shards[added.shard]
+	state := added.state
 	if !added.isKeyless {
 		state.batch.add(added)
 	}
@@ -102,6 +109,28 @@ func (p *pipeline) add(added *operation) {
 	}
 }
 
+// updateSlotsLocked adopts a split once no unfinished operation has a moved slot. Until then the later ones
+// follow those through the source's upstream, which passes them to the child, so that each key keeps its order.
+func (p *pipeline) updateSlotsLocked() {
+	latest := p.upstreams.cluster.GetSlots()
+	if latest == p.slots {
+		return
+	}
+	p.isFollowingSplit = slices.ContainsFunc(p.operations, func(earlier *operation) bool { return !earlier.isFinished && earlier.HasMoved(p.slots, latest) })
+	if !p.isFollowingSplit {
+		p.slots = latest
+	}
+}
+
+func (p *pipeline) getShardLocked(shard int) *shardState {
+	state := p.shards[shard]
+	if state == nil {
+		state = new(shardState)
+		p.shards[shard] = state
+	}
+	return state
+}
+
 func (p *pipeline) hasOperations() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -110,7 +139,7 @@ func (p *pipeline) hasOperations() bool {
 
 // queueLocked inserts queued at index among the unsent operations of its shard.
 func (p *pipeline) queueLocked(queued *operation, index int) {
-	state := &p.shards[queued.shard]
+	state := queued.state
 	if len(state.unsent) == 0 {
 		p.waitingShards = append(p.waitingShards, queued.shard)
 	}
@@ -120,7 +149,7 @@ func (p *pipeline) queueLocked(queued *operation, index int) {
 // computeDeadline needs no mutex. Behind the large writes of other clients, one must keep its place in the node's queue.
 func (p *pipeline) computeDeadline(write *operation) time.Time {
 	if write.isLargeWrite && (write.GetRenewalTime() != nil ||
-		p.upstreams.listLargeWriteQueues()[write.shard].unfinishedCount.Load() > p.shards[write.shard].largeWriteCount.Load()) {
+		p.upstreams.getShard(write.shard).largeWrites.unfinishedCount.Load() > write.state.largeWriteCount.Load()) {
 		return time.Now().Add(routing.MaxWriteLease)
 	}
 	return p.getWaitingSince(write).Add(p.requestTimeout)
@@ -129,23 +158,23 @@ func (p *pipeline) computeDeadline(write *operation) time.Time {
 // getWaitingSince returns when the timeout of an operation began. It needs no mutex.
 func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 	since := waiting.receivedAt
-	for _, renewedAt := range []*time.Time{p.throttledAt.Load(), p.shards[waiting.shard].repliedAt.Load(), waiting.GetRenewalTime()} {
+	for _, renewedAt := range []*time.Time{p.throttledAt.Load(), waiting.state.repliedAt.Load(), waiting.GetRenewalTime()} {
 		if renewedAt != nil && renewedAt.After(since) {
 			since = *renewedAt
 		}
 	}
-	if p.shards[waiting.shard].awaitsLoan.Load() && !p.hasClosedInput.Load() {
-		if answeredAt := p.upstreams.listLenders()[waiting.shard].answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
+	if waiting.state.awaitsLoan.Load() && !p.hasClosedInput.Load() {
+		if answeredAt := p.upstreams.getShard(waiting.shard).lender.answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
 			since = *answeredAt
 		}
 	}
 	// A node executes large writes one at a time, so the answer to another client's is progress too.
-	if p.shards[waiting.shard].largeWriteCount.Load() > 0 && !p.hasClosedInput.Load() {
-		if answeredAt := p.upstreams.listLargeWriteQueues()[waiting.shard].answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
+	if waiting.state.largeWriteCount.Load() > 0 && !p.hasClosedInput.Load() {
+		if answeredAt := p.upstreams.getShard(waiting.shard).largeWrites.answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
 			since = *answeredAt
 		}
 	}
-	confirmedAt := p.upstreams.listLargeWriteQueues()[waiting.shard].confirmedAt.Load()
+	confirmedAt := p.upstreams.getShard(waiting.shard).largeWrites.confirmedAt.Load()
 	if confirmedAt != nil && confirmedAt.After(since) && confirmedAt.Sub(since) < routing.MaxWriteLease && !p.hasClosedInput.Load() {
 		since = *confirmedAt
 	}
@@ -156,7 +185,7 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 func (p *pipeline) confirmBusyShardsLocked(now time.Time) {
 	for _, shard := range p.listSilentShardsLocked(now.Add(-p.requestTimeout / 3)) {
 		oldest := p.operations[0]
-		hasLargeWrite := p.upstreams.listLargeWriteQueues()[shard].wasActiveSince(oldest.receivedAt, p.shards[shard].largeWriteCount.Load())
+		hasLargeWrite := p.upstreams.getShard(shard).largeWrites.wasActiveSince(oldest.receivedAt, p.shards[shard].largeWriteCount.Load())
 		p.upstreams.confirmPrimary(upstreamKey{oldest.identity, shard, classDedicated}, hasLargeWrite)
 	}
 }
@@ -170,8 +199,8 @@ func (p *pipeline) countLocked(unfinished *operation, sign int) {
 	p.unfinishedCount += sign
 	p.unfinishedSize += sign * unfinished.size
 	if p.classCounts[unfinished.class] += sign; unfinished.isLargeWrite {
-		p.shards[unfinished.shard].largeWriteCount.Add(int32(sign))
-		p.upstreams.listLargeWriteQueues()[unfinished.shard].unfinishedCount.Add(int32(sign))
+		unfinished.state.largeWriteCount.Add(int32(sign))
+		p.upstreams.getShard(unfinished.shard).largeWrites.unfinishedCount.Add(int32(sign))
 	}
 }
 
@@ -179,15 +208,17 @@ func (p *pipeline) countLocked(unfinished *operation, sign int) {
 func (p *pipeline) dispatch() (hasCapacity bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.advanceLocked()
-	p.isAwaited = p.unfinishedCount >= maxUnfinishedCount || p.unfinishedSize >= maxUnfinishedSize
+	if p.advanceLocked(); p.isFollowingSplit { // An endless pipeline would otherwise never leave the source.
+		p.updateSlotsLocked()
+	}
+	p.isAwaited = p.isFollowingSplit || p.unfinishedCount >= maxUnfinishedCount || p.unfinishedSize >= maxUnfinishedSize
 	return !p.isAwaited
 }
 
 // advanceLocked submits the operations of each shard until one has to wait, and forgets the leading finished ones.
 func (p *pipeline) advanceLocked() {
 	p.waitingShards = slices.DeleteFunc(p.waitingShards, func(shard int) bool {
-		state := &p.shards[shard]
+		state := p.shards[shard]
 		for len(state.unsent) > 0 && p.trySubmitLocked(state.unsent[0]) {
 			state.unsent[0], state.unsent = nil, state.unsent[1:]
 		}
@@ -222,13 +253,13 @@ func (p *pipeline) handleReply(answered *operation) {
 
 // recordProgressLocked restarts the timeouts of the operations that wait behind answered.
 func (p *pipeline) recordProgressLocked(answered *operation) {
-	state, now := &p.shards[answered.shard], new(time.Now())
+	state, now := answered.state, new(time.Now())
 	state.hasReply = true
 	if state.repliedAt.Store(now); answered.isLargeWrite {
-		p.upstreams.listLargeWriteQueues()[answered.shard].answeredAt.Store(now)
+		p.upstreams.getShard(answered.shard).largeWrites.answeredAt.Store(now)
 	}
 	if answered.upstream.class == classDedicated {
-		p.upstreams.listLenders()[answered.shard].answeredAt.Store(now)
+		p.upstreams.getShard(answered.shard).lender.answeredAt.Store(now)
 		state.window.recordReply(now.Sub(answered.submittedAt))
 	}
 }
@@ -247,7 +278,7 @@ func (p *pipeline) finishLocked(finished *operation) {
 }
 
 func (p *pipeline) releaseUpstreamLocked(finished *operation) {
-	state, used := &p.shards[finished.shard], finished.upstream
+	state, used := finished.state, finished.upstream
 	if used == nil {
 		return
 	}
@@ -269,12 +300,17 @@ func (p *pipeline) releaseUpstreamLocked(finished *operation) {
 func (p *pipeline) redirectKeylessLocked(now time.Time) {
 	for _, waiting := range p.operations[:min(len(p.operations), maxHandshakeLength)] {
 		isDue := now.Sub(waiting.receivedAt) >= keylessRedirectDelay*time.Duration(waiting.redirectCount+1)
-		if !waiting.isKeyless || waiting.isFinished || waiting.upstream == nil || !isDue || waiting.redirectCount >= len(p.shards)-1 {
+		if !waiting.isKeyless || waiting.isFinished || waiting.upstream == nil || !isDue {
+			continue
+		}
+		shards := p.slots.ListShards()
+		if waiting.redirectCount >= len(shards)-1 {
 			continue
 		}
 		if repeated := waiting.CloneRead(); waiting.upstream.Cancel(waiting.Request.Request, errorcode.Unavailable, "another shard answers it") {
 			p.releaseUpstreamLocked(waiting)
-			waiting.Request.Request, waiting.upstream, waiting.shard = repeated, nil, (waiting.shard+1)%len(p.shards)
+			waiting.Request.Request, waiting.upstream, waiting.shard = repeated, nil, shards[(slices.Index(shards, waiting.shard)+1)%len(shards)]
+			waiting.state = p.getShardLocked(waiting.shard)
 			waiting.redirectCount++
 			p.upstreams.keylessShard.Store(int32(waiting.shard))
 			p.queueLocked(waiting, math.MaxInt)
@@ -329,7 +365,7 @@ func (p *pipeline) expireForClosedInput(now time.Time) {
 func (p *pipeline) refuseBacklogLocked(shard int, now time.Time) {
 	p.shards[shard].backlogRefusedUntil = now.Add(backlogRefusalDuration)
 	p.shards[shard].batch.skipRest()
-	if state := &p.shards[shard]; !state.isProbed {
+	if state := p.shards[shard]; !state.isProbed {
 		state.isProbed = true
 		probed := p.upstreams.acquireShared(upstreamKey{p.operations[0].identity, shard, classSharedWrite})
 		probed.Probe(func() {

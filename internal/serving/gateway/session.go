@@ -7,6 +7,7 @@ import (
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/frontend"
@@ -43,15 +44,16 @@ type session struct {
 	identity        identity
 	isAuthenticated bool
 	isQuitting      bool
-	// shardCount is 0 until the gateway has reached a node. homeShard answers the data commands that have no key.
-	shardCount, homeShard int
+	// slots is nil until the gateway has reached a node. homeShard answers the data commands that have no key.
+	slots     *hashslot.Map
+	homeShard int
 
 	command.Session
 	// transaction collects the requests from MULTI on. It is sent whole, because its shard is unknown before its first key.
 	transaction *operation
-	// watch is nil unless the next EXEC depends on keys of watchedShard.
-	watch        *watch
-	watchedShard int
+	// watch is nil unless the next EXEC depends on keys of the shard of watchedSlot.
+	watch       *watch
+	watchedSlot int
 }
 
 func (s *session) initialize() {
@@ -63,9 +65,9 @@ func (s *session) initialize() {
 }
 
 func (s *session) handleRequest(call *command.Call) {
-	if s.call = call; s.shardCount == 0 {
-		s.shardCount = s.gateway.Cluster.ShardCount()
-		s.homeShard = rand.N(max(s.shardCount, 1))
+	s.call = call
+	if latest := s.gateway.Cluster.GetSlots(); latest != s.slots {
+		s.slots, s.homeShard = latest, latest.GetOwner(rand.N(hashslot.Count))
 	}
 	switch local := findLocalCommand(s.call.Arguments[0]); {
 	case !s.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
@@ -99,9 +101,9 @@ func (s *session) handleDataCommand() {
 	case !needsExecution:
 	case s.call.UsesSession():
 		s.Replies.WriteError(errorcode.Generic.Sprintf("the gateway numbers requests itself; send '%s' to a primary", arguments[0]))
-	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.shardCount > 1:
+	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.slots != nil && s.slots.ShardCount() > 1:
 		s.Replies.WriteError(errorcode.Generic.Sprintf("SCAN covers one shard; send it to each primary directly"))
-	case s.watch != nil && s.watchedShard != s.findShard() && (wasQueueing || s.call.Name() == "watch"):
+	case s.watch != nil && s.findShard(s.watchedSlot) != s.findShard(s.call.Slot()) && (wasQueueing || s.call.Name() == "watch"):
 		s.pipeline.invalidateWatch(s.watch)
 		s.Replies.WriteError(errorcode.CrossSlot.Sprintf("Keys in request don't hash to the same slot"))
 	case wasQueueing:
@@ -122,7 +124,7 @@ func (s *session) handleDataCommand() {
 
 func (s *session) addWatch(addsKeys bool) {
 	if s.watch == nil {
-		s.watch, s.watchedShard = new(watch), s.findShard()
+		s.watch, s.watchedSlot = new(watch), s.call.Slot()
 	}
 	if err := s.pipeline.quota.ReserveWatches(s.Size()); err != nil {
 		s.InvalidateWatches()
@@ -135,11 +137,11 @@ func (s *session) addWatch(addsKeys bool) {
 	s.addCall(added)
 }
 
-func (s *session) findShard() int {
-	if s.call.Slot() == command.NoSlot || s.shardCount == 0 {
+func (s *session) findShard(slot int) int {
+	if slot == command.NoSlot || s.slots == nil {
 		return s.homeShard
 	}
-	return s.gateway.Cluster.GetSlots().GetOwner(s.call.Slot())
+	return s.slots.GetOwner(slot)
 }
 
 // addCall completes an operation with the prepared call.
@@ -152,7 +154,7 @@ func (s *session) addCall(added *operation) {
 		added.AppendCommand(call.Arguments)
 	}
 	added.Describe(call)
-	added.shard = s.findShard()
+	added.slot, added.shard = call.Slot(), s.homeShard
 	switch {
 	// HGETALL is how a payment is read back. Other ranges can be long.
 	case added.Size() > maxSharedRequestSize, call.MayBeLarge() && call.Name() != "hgetall":
@@ -170,7 +172,7 @@ func (s *session) addCall(added *operation) {
 
 func (s *session) addOperation(added *operation) {
 	switch {
-	case s.shardCount == 0:
+	case s.slots == nil:
 		added.Abandon(errorcode.Unavailable, "the gateway has reached no node since its start; see its log")
 	case s.isShuttingDown:
 		added.Abandon(errorcode.Unavailable, errShutdown.Error())

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unique"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -107,6 +110,12 @@ func (q *largeWriteQueue) wasActiveSince(start time.Time, ownCount int32) bool {
 	return q.unfinishedCount.Load() > ownCount || answeredAt != nil && answeredAt.After(start)
 }
 
+// sharedShard is all clients' use of one shard.
+type sharedShard struct {
+	largeWrites largeWriteQueue
+	lender      lender
+}
+
 // upstreamPool opens upstreams, and owns the shared ones.
 type upstreamPool struct {
 	ctx          context.Context
@@ -116,19 +125,35 @@ type upstreamPool struct {
 
 	// keylessShard is asked first for the commands of a handshake.
 	keylessShard atomic.Int32
-	// Both are indexed by shard. The cluster must be connected.
-	listLargeWriteQueues func() []largeWriteQueue
-	listLenders          func() []lender
+	// shards has room for any number of splits. Its elements are nil until getShard.
+	shards [hashslot.Count]atomic.Pointer[sharedShard]
 
 	mutex  sync.Mutex
 	shared map[upstreamKey]*upstream
 }
 
 func newUpstreamPool(ctx context.Context, cluster *routing.Cluster, memory *frontend.Memory) *upstreamPool {
-	return &upstreamPool{
-		ctx: ctx, cluster: cluster, memory: memory, shared: map[upstreamKey]*upstream{},
-		listLargeWriteQueues: sync.OnceValue(func() []largeWriteQueue { return make([]largeWriteQueue, cluster.ShardCount()) }),
-		listLenders:          sync.OnceValue(func() []lender { return make([]lender, cluster.ShardCount()) }),
+	p := &upstreamPool{ctx: ctx, cluster: cluster, memory: memory, shared: map[upstreamKey]*upstream{}}
+	cluster.OnSplit = p.prepareSplit
+	return p
+}
+
+func (p *upstreamPool) getShard(shard int) *sharedShard {
+	if p.shards[shard].Load() == nil {
+		p.shards[shard].CompareAndSwap(nil, new(sharedShard))
+	}
+	return p.shards[shard].Load()
+}
+
+// prepareSplit gives child the shared upstreams that source has, so that the cutover waits for no handshake.
+func (p *upstreamPool) prepareSplit(source, child int) {
+	p.mutex.Lock()
+	keys := slices.Collect(maps.Keys(p.shared))
+	p.mutex.Unlock()
+	for _, key := range keys {
+		if key.shard == source {
+			p.acquireShared(upstreamKey{key.identity, child, key.class}).release()
+		}
 	}
 }
 
@@ -160,7 +185,7 @@ func (p *upstreamPool) acquireShared(key upstreamKey) *upstream {
 // confirmPrimary probes the shard of key on a new connection, where no large write is ahead of the probe.
 // Unless hasLargeWrite, the answer counts only if the primary reports large requests, as of direct clients or other gateways.
 func (p *upstreamPool) confirmPrimary(key upstreamKey, hasLargeWrite bool) {
-	queue := &p.listLargeWriteQueues()[key.shard]
+	queue := &p.getShard(key.shard).largeWrites
 	if deniedAt := queue.deniedAt.Load(); !hasLargeWrite && deniedAt != nil && time.Since(*deniedAt) < minProbeInterval || queue.isProbed.Swap(true) {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -34,6 +35,7 @@ type link struct {
 	// opened is closed once socket is set.
 	opened chan struct{}
 	socket net.Conn
+	shard  *Shard
 	// The queue's mutex guards clock once opened is closed.
 	clock nodeClock
 
@@ -63,6 +65,12 @@ func (l *link) readReplies() (err error) {
 	return err
 }
 
+func (l *link) write(batch []byte) error {
+	l.shard.recordRequest()
+	_, err := l.socket.Write(batch)
+	return err
+}
+
 // Read fails once the node has owed a reply and been silent for responseTimeout.
 func (l *link) Read(buffer []byte) (int, error) {
 	if l.memory != nil && l.releaseCharge == nil {
@@ -73,6 +81,9 @@ func (l *link) Read(buffer []byte) (int, error) {
 	for silentSince := time.Now(); ; {
 		_ = l.socket.SetReadDeadline(silentSince.Add(l.responseTimeout)) // A closed socket fails the read too.
 		count, err := l.socket.Read(buffer)
+		if count > 0 {
+			l.shard.recordReply()
+		}
 		if l.unfinishedSize += count; count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -88,6 +99,8 @@ type linkSet struct {
 	shard   *Shard
 	options StreamOptions
 	queue   *queue
+	// failed is notified when a link ends.
+	failed wakeup.Signal
 
 	mutex     sync.Mutex
 	byAddress map[string]*link
@@ -100,7 +113,7 @@ func (s *linkSet) getLink(address string) *link {
 	if existing := s.byAddress[address]; existing != nil && existing.ctx.Err() == nil {
 		return existing
 	}
-	l := &link{opened: make(chan struct{}), queue: s.queue, memory: s.options.Memory, responseTimeout: s.shard.dialer.getResponseTimeout()}
+	l := &link{opened: make(chan struct{}), shard: s.shard, queue: s.queue, memory: s.options.Memory, responseTimeout: s.shard.dialer.getResponseTimeout()}
 	l.ctx, l.close = context.WithCancelCause(s.ctx)
 	s.byAddress[address] = l
 	go func() {
@@ -110,6 +123,7 @@ func (s *linkSet) getLink(address string) *link {
 			err = l.readReplies()
 		}
 		l.close(err)
+		s.failed.Notify()
 	}()
 	return l
 }

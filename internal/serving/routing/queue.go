@@ -83,16 +83,7 @@ type queue struct {
 	lastError error
 }
 
-func (q *queue) add(requests []*Request) {
-	q.mutex.Lock()
-	q.requests = append(q.requests, requests...)
-	q.mutex.Unlock()
-	q.changed.Notify()
-}
-
-func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+func (q *queue) cancelLocked(request *Request, notExecuted errorcode.Code, reason string) bool {
 	if wasDeferred := q.endDeferralLocked(request); request.isFinished {
 		return wasDeferred
 	}

@@ -24,7 +24,7 @@ func TestLargeWriteOfDepartedClientIsRecalledAtOnce(t *testing.T) {
 				return ":0\r\n"
 			}
 		})
-		shard := routing.NewShard(&routing.Dialer{Dial: cluster.Dial}, 0, hashslot.NewEvenMap(1))
+		shard := routing.NewShard(&routing.Dialer{Dial: cluster.Dial}, 0, func() *hashslot.Map { return hashslot.NewEvenMap(1) })
 		shard.PublishPrimary(1, routingtest.Members[0].Address)
 		stream := shard.OpenStream(t.Context(), routing.StreamOptions{Identity: routing.Identity{Password: "secret"}})
 		connected := make(chan struct{})

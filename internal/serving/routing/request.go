@@ -34,6 +34,11 @@ type Request struct {
 	// MayHaveExecuted is set once an attempt has ended with an unknown outcome.
 	MayHaveExecuted bool
 
+	slot    int
+	hasSlot bool
+	// holder is nil unless a split has moved the request to another stream. It changes only under the mutex of the one that has the request.
+	holder atomic.Pointer[Stream]
+
 	commands                                []byte
 	commandCount, argumentCount, lastOffset int
 	// pendingReplyCount counts the replies that the current attempt still owes.
@@ -98,7 +103,7 @@ func (r *Request) IsLargeWrite() bool {
 
 // CloneRead returns a request that repeats a read that has not been abandoned.
 func (r *Request) CloneRead() *Request {
-	return &Request{OnComplete: r.OnComplete, VerifiesFraming: r.VerifiesFraming, commands: r.commands, commandCount: r.commandCount}
+	return &Request{OnComplete: r.OnComplete, VerifiesFraming: r.VerifiesFraming, commands: r.commands, commandCount: r.commandCount, slot: r.slot, hasSlot: r.hasSlot}
 }
 
 // needsNumber excludes a write that may have executed without one. Storing the number would make

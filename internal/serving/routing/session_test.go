@@ -32,7 +32,7 @@ func TestLaterStreamReusesSession(t *testing.T) {
 				return fmt.Sprintf(":%d\r\n", sessionCount)
 			}
 		})
-		shard := routing.NewShard(&routing.Dialer{Dial: cluster.Dial}, 0, hashslot.NewEvenMap(1))
+		shard := routing.NewShard(&routing.Dialer{Dial: cluster.Dial}, 0, func() *hashslot.Map { return hashslot.NewEvenMap(1) })
 		shard.PublishPrimary(1, routingtest.Members[0].Address)
 		for _, user := range []string{"first", "first", "second", "first"} {
 			ctx, cancel := context.WithCancel(t.Context())

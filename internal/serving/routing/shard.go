@@ -32,9 +32,11 @@ type route struct {
 
 // Shard holds what is known about the voters of one shard. It is safe for concurrent use.
 type Shard struct {
-	dialer          *Dialer
-	index           int
-	slots           *hashslot.Map
+	dialer   *Dialer
+	index    int
+	getSlots func() *hashslot.Map
+	// getChild is nil if the Shard belongs to no Cluster.
+	getChild        func(shardIndex int) *Shard
 	route           atomic.Pointer[route]
 	refreshRequests wakeup.Signal
 	fence           fence
@@ -42,18 +44,22 @@ type Shard struct {
 	sessions        sessionPool
 	// blockedWriters maps each user of a canceled write to its last Identity. Only a node knows which of them may write.
 	blockedWriters sync.Map
+	// isReplyDue is set from a request until any reply. hasReplied is set by any reply, until Cluster.checkWatches.
+	isReplyDue, hasReplied atomic.Bool
 
 	mutex  sync.Mutex
 	voters []string
-	// votersReplaced is closed when voters changes.
-	votersReplaced chan struct{}
+	// pendingChildren lists the shards that are being split from this one.
+	pendingChildren []int
+	// changed is closed when either of these or the slots change, or a voter accepts connections again.
+	changed chan struct{}
 	// elected is the address of the newest known primary.
 	elected string
 }
 
 // NewShard returns a Shard without a primary.
-func NewShard(dialer *Dialer, shardIndex int, slots *hashslot.Map) *Shard {
-	s := &Shard{dialer: dialer, index: shardIndex, slots: slots, refreshRequests: wakeup.New(), votersReplaced: make(chan struct{})}
+func NewShard(dialer *Dialer, shardIndex int, getSlots func() *hashslot.Map) *Shard {
+	s := &Shard{dialer: dialer, index: shardIndex, getSlots: getSlots, refreshRequests: wakeup.New(), changed: make(chan struct{})}
 	s.fence.index = 1 + rand.N(math.MaxUint16)
 	s.route.Store(&route{replaced: make(chan struct{}), endLeadership: func() {}})
 	return s
@@ -130,16 +136,58 @@ func (s *Shard) SetVoters(addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !slices.Equal(addresses, s.voters) {
-		close(s.votersReplaced)
-		s.voters, s.votersReplaced = addresses, make(chan struct{})
+		s.voters = addresses
+		s.notifyStreamsLocked()
 	}
 }
 
-// watchVoters returns a channel that the next change of the voters closes.
-func (s *Shard) watchVoters() <-chan struct{} {
+// setPendingChildren returns those of children that are new.
+func (s *Shard) setPendingChildren(children []int) (added []int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.votersReplaced
+	added = slices.DeleteFunc(slices.Clone(children), func(child int) bool { return slices.Contains(s.pendingChildren, child) })
+	if s.pendingChildren = children; len(added) > 0 {
+		s.notifyStreamsLocked()
+	}
+	return added
+}
+
+func (s *Shard) listPendingChildren() []int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pendingChildren
+}
+
+func (s *Shard) notifyStreams() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.notifyStreamsLocked()
+}
+
+func (s *Shard) notifyStreamsLocked() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// recordRequest and recordReply follow each system call of a stream, so they write only a change.
+func (s *Shard) recordRequest() {
+	if !s.isReplyDue.Load() {
+		s.isReplyDue.Store(true)
+	}
+}
+
+func (s *Shard) recordReply() {
+	if s.isReplyDue.Load() {
+		s.isReplyDue.Store(false)
+		s.hasReplied.Store(true)
+	}
+}
+
+// watchChanges returns the channel that the next notifyStreams closes.
+func (s *Shard) watchChanges() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.changed
 }
 
 func (s *Shard) listVoters() []string {
@@ -153,8 +201,9 @@ func (s *Shard) RequestRefresh() { s.refreshRequests.Notify() }
 
 // FindKey returns some key of the shard.
 func (s *Shard) FindKey() string {
+	slots := s.getSlots()
 	for number := 0; ; number++ {
-		if key := strconv.Itoa(number); s.slots.GetKeyOwner(key) == s.index {
+		if key := strconv.Itoa(number); slots.GetKeyOwner(key) == s.index || len(slots.ListRanges(s.index)) == 0 {
 			return key
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestRouteLeavesCandidateThatDoesNotWin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shard := NewShard(nil, 0, hashslot.NewEvenMap(1))
+		shard := NewShard(nil, 0, func() *hashslot.Map { return hashslot.NewEvenMap(1) })
 		expectPrimary := func(step, expected string) {
 			t.Helper()
 			if actual := shard.GetPrimary(); actual != expected {

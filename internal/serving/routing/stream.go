@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 const (
@@ -68,13 +69,16 @@ type Stream struct {
 	writeInterval time.Duration
 	queue         queue
 	links         linkSet
+	// slotMaps has the shard's slots at the stream's start, and after each split. The queue's mutex guards it and children.
+	slotMaps []*hashslot.Map
+	children map[int]*childStream
 }
 
 // OpenStream returns a Stream that lasts until ctx ends, which fails its unfinished requests.
 func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
-	stream := &Stream{ctx: ctx, shard: s, writeInterval: options.WriteInterval}
+	stream := &Stream{ctx: ctx, shard: s, writeInterval: options.WriteInterval, slotMaps: []*hashslot.Map{s.getSlots()}, children: map[int]*childStream{}}
 	stream.queue = queue{changed: wakeup.New(), session: s.sessions.acquire(options.Identity.User), fence: &s.fence, leaseFloor: &s.leaseFloor}
-	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}}
+	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}, failed: wakeup.New()}
 	go stream.run()
 	if options.HasStandby {
 		go stream.maintainStandby()
@@ -85,7 +89,16 @@ func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
 // Submit queues requests. It never blocks, so the caller must bound them. They are
 // retried until they have a result or are canceled.
 func (s *Stream) Submit(requests ...*Request) {
-	if s.queue.add(requests); s.ctx.Err() != nil {
+	s.queue.mutex.Lock()
+	for _, request := range requests {
+		s.addLocked(request)
+	}
+	s.queue.mutex.Unlock()
+	s.notifyAdded()
+}
+
+func (s *Stream) notifyAdded() {
+	if s.queue.changed.Notify(); s.ctx.Err() != nil {
 		go s.abandonAll()
 	}
 }
@@ -95,24 +108,36 @@ func (s *Stream) Submit(requests ...*Request) {
 // the request was already finished, or is a write that is unanswered and whose lease has not ended.
 // Once its end is reported, a write does not execute after a later write of any sender.
 func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
+	s.queue.mutex.Lock()
+	if holder := request.holder.Load(); holder != nil && holder != s {
+		s.queue.mutex.Unlock()
+		return holder.Cancel(request, notExecuted, reason)
+	}
+	defer s.queue.mutex.Unlock()
 	if request.IsWrite {
 		s.shard.blockedWriters.Store(s.links.options.Identity.User, s.links.options.Identity)
 	}
-	return s.queue.cancel(request, notExecuted, reason)
+	return s.queue.cancelLocked(request, notExecuted, reason)
 }
 
 // Probe calls onComplete, which must not block, once the primary has answered a read or the stream has ended.
 func (s *Stream) Probe(onComplete func()) {
-	probe := &Request{OnComplete: onComplete}
-	probe.AppendStrings("EXISTS", s.shard.FindKey())
+	probe := s.newProbe()
+	probe.OnComplete = onComplete
 	s.Submit(probe)
+}
+
+func (s *Stream) newProbe() *Request {
+	probe, key := new(Request), s.shard.FindKey()
+	probe.AppendStrings("EXISTS", key)
+	probe.SetSlot(hashslot.Compute([]byte(key)))
+	return probe
 }
 
 // ProbeLargeRequests is Probe that also asks whether the primary has large requests. An earlier release reports none.
 func (s *Stream) ProbeLargeRequests(onComplete func(hasLargeRequests bool)) {
-	probe := new(Request)
+	probe := s.newProbe()
 	probe.OnComplete = func() { onComplete(bytes.Contains(probe.Reply, []byte("has_large_requests:1"))) }
-	probe.AppendStrings("EXISTS", s.shard.FindKey())
 	probe.AppendStrings("INFO", "clients")
 	s.Submit(probe)
 }
@@ -121,15 +146,29 @@ func (s *Stream) abandonAll() {
 	s.queue.finishEach(func(request *Request) { request.Abandon(errorcode.ClusterDown, context.Cause(s.ctx).Error()) })
 }
 
+// maintainStandby sleeps while every link is open. The shard's watch of a voter ends the wait as soon as that is back.
 func (s *Stream) maintainStandby() {
-	for s.ctx.Err() == nil {
-		votersReplaced := s.shard.watchVoters()
+	for backoff := (redialBackoff{}); s.ctx.Err() == nil; {
+		changed := s.shard.watchChanges()
 		if !errors.As(s.queue.getLastError(), new(*RejectionError)) {
 			s.links.connectToVoters()
+			s.connectToPendingChildren()
+		} else {
+			s.links.failed.Notify()
+		}
+		connectedAt := time.Now()
+		select {
+		case <-changed:
+			continue
+		case <-s.links.failed:
+		case <-s.ctx.Done():
+		}
+		if time.Since(connectedAt) > DialTimeout+s.shard.dialer.getResponseTimeout() {
+			backoff = redialBackoff{}
 		}
 		select {
-		case <-votersReplaced:
-		case <-time.After(redialInterval):
+		case <-changed:
+		case <-time.After(backoff.recordFailure()):
 		case <-s.ctx.Done():
 		}
 	}
@@ -140,13 +179,13 @@ func (s *Stream) run() {
 	defer s.abandonAll()
 	var failedRoute *route
 	for delay := time.Duration(0); s.queue.waitForRequests(s.ctx); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
-		route := s.shard.route.Load()
+		route, changed := s.shard.route.Load(), s.shard.watchChanges()
 		err := s.runAttempt(route, route == failedRoute)
 		hasSucceeded := s.queue.endAttempt(fmt.Errorf("address=%q: %w", route.address, err))
 		if rejection, ok := errors.AsType[*RejectionError](err); ok {
 			s.queue.finishEach(func(request *Request) { request.recordReply(rejection.Reply) })
 		}
-		if keepsLink(err) { // The primary works, and a probe would cost the requests another round trip.
+		if hasMoved := s.handOverMovedRequests(); keepsLink(err) || hasMoved && hasSucceeded { // The primary works, and a probe would cost the requests another round trip.
 			failedRoute, delay = nil, 0
 			continue
 		}
@@ -159,6 +198,7 @@ func (s *Stream) run() {
 		}
 		select {
 		case <-route.replaced:
+		case <-changed:
 		case <-time.After(delay):
 		case <-s.ctx.Done():
 		}
@@ -179,6 +219,7 @@ func (s *Stream) runAttempt(route *route, hasFailed bool) error {
 		return errNoPrimary
 	}
 	primary := s.links.getLink(route.address)
+	s.shard.recordRequest()
 	defer context.AfterFunc(route.leadership, func() {
 		if s.queue.stopSending(primary) {
 			wakeup.Sleep(primary.ctx, replacementGrace)
@@ -211,7 +252,7 @@ func (s *Stream) writeRequests(primary *link) error {
 				runtime.Gosched() // Callers that are ready to run add their requests to this batch.
 			case <-primary.ctx.Done():
 			}
-		} else if _, err := primary.socket.Write(batch); err != nil {
+		} else if err := primary.write(batch); err != nil {
 			primary.close(err)
 		} else if s.writeInterval > 0 && len(batch) < maxBatchSize && s.queue.countInFlight() >= minPacedCount {
 			wakeup.Sleep(primary.ctx, s.writeInterval)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/routing"
@@ -112,7 +113,7 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 
 func (f *forwarder) getShardLocked() *routing.Shard {
 	if f.shard == nil {
-		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, f.options.Routes().Slots)
+		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, func() *hashslot.Map { return f.options.Routes().Slots })
 		voters := f.options.Voters.getContext()
 		go f.followPrimary(voters, f.publishPrimary())
 	}
