@@ -118,6 +118,7 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && r.server.IsRedirecting()
 		}
 		status.ClientError, status.Outbox = r.clientHealth.getError(), r.channels.GetReport()
+		status.OutdatedClient = r.server.FindOutdatedClient()
 		r.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()
 			status.AppliedGTID = r.engine.Applied().History.Last()

@@ -65,6 +65,8 @@ type NodeStatus struct {
 	ClockOffset time.Duration `json:"-"`
 	// ClientError says why clients cannot connect to the node, if they cannot.
 	ClientError string `json:"client_error,omitempty"`
+	// OutdatedClient is the address of a connected gateway or Go client that cannot follow a split, if there is one.
+	OutdatedClient string `json:"outdated_client,omitempty"`
 	// Outbox describes the primary's payments that wait for other shards.
 	Outbox channel.Report `json:"outbox,omitzero"`
 	// StoreError says why the node cannot read the store, if it cannot.

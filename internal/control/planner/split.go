@@ -153,7 +153,14 @@ func (v SplitView) describePendingCopy() string {
 }
 
 // checkClientsFollowSplits refuses while a client is connected that would fail on the moved slots.
-func (s Shard) checkClientsFollowSplits() error { return nil }
+func (s Shard) checkClientsFollowSplits() error {
+	for _, node := range s.Layout.ListNodes() {
+		if health := s.Health[node.ID]; health.Reachable && health.Status.OutdatedClient != "" {
+			return fmt.Errorf("a gateway or Go client at address=%s is connected to %s, and cannot follow a split; upgrade it to release 0.5.0", health.Status.OutdatedClient, node.ID)
+		}
+	}
+	return nil
+}
 
 // finish detaches the child from the source once it commits, and no node that answers still needs the source's frames.
 func (v SplitView) finish() SplitAction {

@@ -15,6 +15,7 @@ func (v *view) ScanKeys(cursor uint64, count int, visit func(key, value []byte))
 	if next, err = v.findScanEnd(cursor, max(count, 1)); err != nil {
 		return 0, err
 	}
+	next += -next % writeset.ScanCursorAlignment // It wraps to 0 at the end.
 	var write writeset.Write
 	var reader bucketReader
 	return next, v.visitEntries(hashRange{cursor, next - 1}, nil, func(current entry) error {

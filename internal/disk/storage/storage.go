@@ -158,6 +158,6 @@ type Reader interface {
 	IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error
 	// ScanKeys visits about count keys. A scan starts with cursor 0 and
 	// continues with next until that is 0. It visits exactly once each key that
-	// exists throughout, and a cursor is valid on every replica.
+	// exists throughout, and a cursor is valid on every replica. next is a multiple of writeset.ScanCursorAlignment.
 	ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error)
 }

@@ -93,6 +93,11 @@ func (m *Map) ListOwners(slot int) []int {
 	return owners
 }
 
+// HasSplit reports whether shard, which is one of the initial ones, has given away any slot.
+func (m *Map) HasSplit(shard int) bool {
+	return m.ListRanges(shard).Count() < (shard+1)*Count/m.InitialShardCount-shard*Count/m.InitialShardCount
+}
+
 // GetOwner returns the shard that owns slot.
 func (m *Map) GetOwner(slot int) int { return int(m.owners[slot]) }
 

@@ -120,6 +120,13 @@ func (r ShardRoute) FindNode(id string) (NodeSpec, bool) {
 	return r.Nodes[index], true
 }
 
+// HasSameServers reports whether r and other have the same primary, members and source.
+func (r ShardRoute) HasSameServers(other ShardRoute) bool {
+	sharesNodes := len(r.Nodes) > 0 && len(r.Nodes) == len(other.Nodes) && &r.Nodes[0] == &other.Nodes[0]
+	return r.Epoch == other.Epoch && r.Primary == other.Primary && (sharesNodes || slices.Equal(r.Nodes, other.Nodes)) &&
+		(r.Source == other.Source || r.Source != nil && other.Source != nil && *r.Source == *other.Source)
+}
+
 // ListVoters returns the members that can become the primary.
 func (r ShardRoute) ListVoters() []NodeSpec {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(node NodeSpec) bool { return node.Role != shard.RoleVoter })

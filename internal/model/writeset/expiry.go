@@ -62,3 +62,6 @@ func DecodeRecordSequence(value []byte) gtid.Sequence {
 	}
 	return gtid.Sequence(field)
 }
+
+// ScanCursorAlignment divides each cursor of a scan of the stored keys, which leaves its low bits to the caller.
+const ScanCursorAlignment = 1 << 16

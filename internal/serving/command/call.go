@@ -33,11 +33,12 @@ type Call struct {
 	account uint64
 
 	transfer       transferOperands
-	token          gtid.Token     // READAFTER
-	idempotency    idempotencyKey // IDEMPOTENT and ATOMIC
-	number         requestNumber  // CASCADE.NUMBERED
-	fence          fencingToken   // The connection's last CASCADE.FENCE
-	queued         []*Call        // EXEC, and ATOMIC with its conditionCount conditions first
+	token          gtid.Token       // READAFTER
+	idempotency    idempotencyKey   // IDEMPOTENT and ATOMIC
+	number         requestNumber    // CASCADE.NUMBERED
+	fence          fencingToken     // The connection's last CASCADE.FENCE
+	getScanScope   func() ScanScope // SCAN; nil covers every key
+	queued         []*Call          // EXEC, and ATOMIC with its conditionCount conditions first
 	conditionCount int
 	watches        []*watchedKey // WATCH and EXEC
 	// earlierWatches is set for WATCH, and describes the WATCH calls that precede it.
@@ -185,7 +186,7 @@ func (c *Call) parse() error {
 
 // resolve finds the innermost command and its operands.
 func (c *Call) resolve() error {
-	c.wrapper, c.queued, c.conditionCount, c.watches, c.isRestricted = nil, nil, 0, nil, false
+	c.wrapper, c.queued, c.conditionCount, c.watches, c.isRestricted, c.getScanScope = nil, nil, 0, nil, false, nil
 	c.keys, c.slot = c.keys[:0], NoSlot
 	c.number, c.mayWriteAnyKey = requestNumber{}, false
 	if err := c.resolveCommand(c.Arguments); err != nil {

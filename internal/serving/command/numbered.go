@@ -28,6 +28,8 @@ import (
 
 const (
 	sessionTableSize = 1 << 16
+	// sessionSequenceOffset is more than a source commits while any of its senders has yet to learn of a split.
+	sessionSequenceOffset = 1 << 32
 	// evictionSampleCount is the number of entries among which a new session takes one.
 	evictionSampleCount = 8
 	// On a full disk, a session stores only short replies, and starts no reply index above maxFullDiskReplyIndex.
@@ -92,13 +94,14 @@ func (n requestNumber) appendReplyKey(buffer []byte) []byte {
 }
 
 // runOpenSession handles CASCADE.SESSION. The id contains the transaction's sequence, so it is never reused.
+// The shard offsets that, so that no child repeats an id that its source issues after their fork, under which a sender may retry here.
 func runOpenSession(e *execution, call *Call) error {
 	evicted, index, err := e.chooseSessionEntry()
 	if err != nil {
 		return err
 	}
 	e.deleteReplies(evicted)
-	sessionID := uint64(e.gtid.Sequence)*sessionTableSize + index
+	sessionID := (uint64(e.gtid.Sequence)+uint64(e.primary.Shard)*sessionSequenceOffset)*sessionTableSize + index
 	e.putSession(index, sessionRecord{id: sessionID, usedAt: e.gtid.Sequence, owner: call.account})
 	e.reply.WriteInteger(int64(sessionID))
 	return nil

@@ -131,10 +131,15 @@ func runScan(e *execution, call *Call) error {
 	if err != nil {
 		return err
 	}
+	scope := call.readScanScope()
+	tag := scope.computeTag()
+	if options.cursor, err = scope.parseCursor(options.cursor, tag); err != nil {
+		return err
+	}
 	page := e.newScanPage(options)
 	var decodeErr error
 	nextCursor, err := e.reader.ScanKeys(options.cursor, options.count, func(key, encoded []byte) {
-		if string(encoded) == writeset.ExpiredValue || IsReservedKey(key) {
+		if string(encoded) == writeset.ExpiredValue || IsReservedKey(key) || tag != 0 && !scope.contains(key) {
 			return
 		}
 		value, err := decodeValue(encoded)
@@ -143,6 +148,12 @@ func runScan(e *execution, call *Call) error {
 			page.addItem(key)
 		}
 	})
+	if call.readScanScope().computeTag() != tag { // The moved keys may be gone from the page.
+		return errScanInterrupted
+	}
+	if nextCursor != 0 {
+		nextCursor |= tag
+	}
 	return cmp.Or(err, decodeErr, e.writeScanPage(nextCursor, &page))
 }
 

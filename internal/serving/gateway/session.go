@@ -102,7 +102,7 @@ func (s *session) handleDataCommand() {
 	case s.call.UsesSession():
 		s.Replies.WriteError(errorcode.Generic.Sprintf("the gateway numbers requests itself; send '%s' to a primary", arguments[0]))
 	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.slots != nil && s.slots.ShardCount() > 1:
-		s.Replies.WriteError(errorcode.Generic.Sprintf("SCAN covers one shard; send it to each primary directly"))
+		s.Replies.WriteError(command.ErrScanNeedsShard.Error())
 	case s.watch != nil && s.findShard(s.watchedSlot) != s.findShard(s.call.Slot()) && (wasQueueing || s.call.Name() == "watch"):
 		s.pipeline.invalidateWatch(s.watch)
 		s.Replies.WriteError(errorcode.CrossSlot.Sprintf("Keys in request don't hash to the same slot"))
@@ -154,7 +154,7 @@ func (s *session) addCall(added *operation) {
 		added.AppendCommand(call.Arguments)
 	}
 	added.Describe(call)
-	added.slot, added.shard = call.Slot(), s.homeShard
+	added.slot, added.shard = call.Slot(), s.findShard(call.Slot())
 	switch {
 	// HGETALL is how a payment is read back. Other ranges can be long.
 	case added.Size() > maxSharedRequestSize, call.MayBeLarge() && call.Name() != "hgetall":

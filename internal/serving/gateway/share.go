@@ -71,7 +71,7 @@ func (p *pipeline) findOldest(shard int) (*operation, *upstream) {
 	if len(p.operations) == 0 {
 		return nil, nil
 	}
-	return p.operations[0], p.shards[shard].current
+	return p.operations[0], p.getShardLocked(shard).current
 }
 
 // refuseExcessLocked finishes added, and reports true, if it or an earlier operation of its batch exceeds the share.
@@ -89,7 +89,7 @@ func (p *pipeline) refuseExcessLocked(added *operation) bool {
 
 // refuseUnsentLocked extends a node's refusal to the client's waiting operations for that shard, which are all later.
 func (p *pipeline) refuseUnsentLocked(refused *operation) {
-	state, reply := &p.shards[refused.shard], refused.GetOverloadReply()
+	state, reply := refused.state, refused.GetOverloadReply()
 	if reply == nil {
 		return
 	}

@@ -42,6 +42,8 @@ type Client struct {
 	AcceptsRedirect bool
 	// AcceptsDeferred is set by CLIENT CAPA deferred.
 	AcceptsDeferred bool
+	// FollowsSplits is set by CLIENT CAPA splits.
+	FollowsSplits bool
 	// IsShared is set by CLIENT CAPA shared.
 	IsShared bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -187,6 +189,7 @@ func (c *Client) RunClient(operands [][]byte) {
 		for _, name := range operands {
 			c.AcceptsRedirect = c.AcceptsRedirect || isKeyword(name, "redirect")
 			c.AcceptsDeferred = c.AcceptsDeferred || isKeyword(name, "deferred")
+			c.FollowsSplits = c.FollowsSplits || isKeyword(name, "splits")
 			c.IsShared = c.IsShared || isKeyword(name, "shared")
 		}
 		c.writeOK()

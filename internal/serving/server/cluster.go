@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
@@ -18,9 +17,6 @@ import (
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/topology"
 )
-
-// maxWaitPrimaryTimeout caps the timeout_ms of CASCADE.WAITPRIMARY.
-const maxWaitPrimaryTimeout = time.Hour
 
 var topologyWriters = map[string]func(*topologyView, *resp.Writer, []shardView){
 	"slots":  (*topologyView).writeClusterSlots,
@@ -143,41 +139,11 @@ func (t *topologyView) writeClusterInfo(replies *resp.Writer, shards []shardView
 		"cluster_known_nodes", nodeCount, "cluster_size", len(shards), "cluster_current_epoch", epoch))
 }
 
-// runRoute handles CASCADE.ROUTE shard. It replies [shard_count, epoch, primary's
-// address, [[address, role, region], ...]] with every node that is not drained.
-func runRoute(c *connection, operands [][]byte) {
-	voters := c.server.options.Voters.getContext()
-	routes := c.server.options.Routes()
-	if !c.server.checkRoutes(&c.replies, routes) {
-		return
-	}
-	shard, ok := resp.ParseInteger(operands[0])
-	if !ok || shard < 0 || shard >= int64(len(routes.Shards)) {
-		writeErrorf(&c.replies, "shard=%.32q is not an integer from 0 to %d", operands[0], len(routes.Shards)-1)
-		return
-	}
-	if int(shard) == c.server.options.Shard {
-		c.listedVoters = voters
-	}
-	route := c.server.topology.getRoute(routes, int(shard))
-	primary, _ := route.FindNode(route.Primary)
-	nodes := slices.DeleteFunc(slices.Clone(route.Nodes), func(node topology.NodeSpec) bool {
-		return node.Drained && node.ID != route.Primary
-	})
-	c.replies.WriteArray(4)
-	writeValues(&c.replies, int64(len(routes.Shards)), int64(route.Epoch), primary.ClientAddress)
-	c.replies.WriteArray(len(nodes))
-	for _, node := range nodes {
-		c.replies.WriteArray(3)
-		writeValues(&c.replies, node.ClientAddress, node.Role, node.Region)
-	}
-}
-
 // runWaitPrimary handles CASCADE.WAITPRIMARY epoch timeout_ms. It blocks until the
 // node knows a primary of a higher epoch, or for the timeout, and then replies
 // [shard, epoch, address] of the newest primary known. A node that becomes a
 // candidate replies at once, and adds its own address. It also replies once if the
-// voters have changed since CASCADE.ROUTE listed them on this connection.
+// voters or the slots have changed since CASCADE.ROUTE listed them on this connection.
 func runWaitPrimary(c *connection, operands [][]byte) {
 	epoch, isEpochValid := resp.ParseInteger(operands[0])
 	timeoutMs, isTimeoutValid := resp.ParseInteger(operands[1])
@@ -187,7 +153,7 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 	}
 	s := c.server
 	c.pipeline.detach()
-	ctx, cancel := context.WithTimeout(c.Socket.InputContext(), time.Duration(min(timeoutMs, maxWaitPrimaryTimeout.Milliseconds()))*time.Millisecond)
+	ctx, cancel := context.WithTimeout(c.Socket.InputContext(), limitBlockTimeout(timeoutMs))
 	if c.listedVoters != nil {
 		stop := context.AfterFunc(c.listedVoters, cancel)
 		defer func() {
@@ -196,9 +162,8 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 			}
 		}()
 	}
-	s.executor.WaitForPrimary(ctx, gtid.Epoch(epoch))
+	progress := s.topology.waitForOwnPrimary(ctx, gtid.Epoch(epoch))
 	cancel()
-	progress := s.executor.Progress()
 	findAddress := func(id string) string { return s.topology.findShardMember(s.options.Routes(), id).ClientAddress }
 	fields := []any{int64(s.options.Shard), int64(progress.PrimaryEpoch), findAddress(progress.Primary)}
 	if progress.IsCandidate {

@@ -23,6 +23,7 @@ var localCommands = []localCommand{
 	{name: "cascade.changes", arity: -2, run: runChanges},
 	{name: "cascade.resume", arity: 1, run: runResume},
 	{name: "cascade.route", arity: 2, run: runRoute},
+	{name: "cascade.routes", arity: 2, run: runRoutes},
 	{name: "cascade.unreachable", arity: 2, run: runUnreachable},
 	{name: "cascade.waitprimary", arity: 3, run: runWaitPrimary},
 	{name: "client", arity: -2, run: bindSession((*session).RunClient)},
@@ -76,6 +77,7 @@ func bindSession(run func(*session, [][]byte)) func(*connection, [][]byte) {
 func runResume(c *connection, _ [][]byte) {
 	c.pipeline.flush()
 	c.pipeline.stream.Resume()
+	c.markIfOutdated()
 	c.pipeline.admission.refusal = nil
 	if c.Context.Err() != nil {
 		c.pipeline.stream.RefuseBurst() // The rest of an aborted connection's input must not execute.

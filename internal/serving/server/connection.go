@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/frontend"
 )
@@ -39,6 +40,8 @@ type connection struct {
 	isPrimaryBound bool
 	// listedVoters, unless nil, ends once the voters differ from those of the last CASCADE.ROUTE for this shard.
 	listedVoters context.Context
+	// sentRoutes is nil before the first CASCADE.ROUTES.
+	sentRoutes *topology.Routes
 
 	session  session
 	router   router
@@ -99,6 +102,7 @@ func (c *connection) finish(cause error) {
 	if c.Flush(); c.isPrimaryBound {
 		c.server.connections.primaryBoundCount.Add(-1)
 	}
+	c.server.outdatedClients.Delete(c)
 	c.Call = nil
 	c.session.reset()
 	c.Quota.ReleaseWatches()
@@ -224,6 +228,7 @@ func (c *connection) dispatchCall(call *command.Call) {
 	local := findLocalCommand(call.Arguments[0])
 	if isKeyword(call.Arguments[0], "cascade.deadline") { // Package routing sends it on each connection, to every voter.
 		c.markPrimaryBound()
+		c.markIfOutdated()
 	}
 	switch {
 	case !c.session.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):

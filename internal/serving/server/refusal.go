@@ -45,6 +45,8 @@ type refuser struct {
 	stream *executor.Stream
 	// hasRefusedWrite is set once the client may send a write again, to any node. A replica's data may then lack it.
 	hasRefusedWrite atomic.Bool
+	// isOutdated is set by markIfOutdated.
+	isOutdated atomic.Bool
 	// refusedDeposition is the executor's at the last reply that makes the client send a request again.
 	refusedDeposition atomic.Pointer[executor.Deposition]
 	// outageCount counts the bursts that were refused for lack of a primary. The last was nextOutageBurst-1.

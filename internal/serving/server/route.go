@@ -84,6 +84,9 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		call.SetAccount(r.session.user)
 	}
 	r.server.options.LoadMeter.RecordKeys(call.Keys()...)
+	if call.IsKeyScan() {
+		call.SetScanScope(r.getScanScope)
+	}
 	r.waitForChannels(call)
 	r.waitForBalanceTime(call, receivedAt)
 	var err error

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -100,6 +101,8 @@ type Server struct {
 	scheduler   *scheduler
 	forwarder   *forwarder
 	connections registry
+	// outdatedClients has each *connection of markIfOutdated.
+	outdatedClients sync.Map
 }
 
 // New returns a Server. Options that are zero take their defaults.
@@ -129,7 +132,7 @@ func New(options Options) *Server {
 		connections: registry{members: make(map[*connection]*list.Element), socketReleased: wakeup.New()},
 	}
 	s.connections.limit.Store(int64(options.MaxConnections))
-	s.topology = &topologyView{&s.options}
+	s.topology = &topologyView{options: &s.options}
 	s.memory = frontend.NewMemory(frontend.MemoryOptions{Size: options.BufferSize, OnEviction: s.reportEviction})
 	s.connections.getUptime = s.memory.GetUptime
 	s.metrics = newMetrics(s)

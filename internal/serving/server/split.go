@@ -22,9 +22,36 @@ const (
 	forkPollInterval = 500 * time.Microsecond
 )
 
+// markIfOutdated follows a command that package routing sends. Before release 0.5.0 that repeats
+// a request on the same shard after MOVED until its timeout, which delays the requests behind it.
+func (c *connection) markIfOutdated() {
+	if c.session.AcceptsRedirect && !c.session.FollowsSplits && !c.pipeline.refuser.isOutdated.Swap(true) {
+		c.server.outdatedClients.Store(c, nil)
+	}
+}
+
+// FindOutdatedClient returns the address of a gateway or Go client that cannot follow a split, or "".
+func (s *Server) FindOutdatedClient() string {
+	for c := range s.outdatedClients.Range {
+		return c.(*connection).Socket.RemoteAddr().String()
+	}
+	return ""
+}
+
+// getScanScope implements command.Call.SetScanScope. The only shard of a cluster is scanned through gateways too.
+func (r *router) getScanScope() command.ScanScope {
+	slots := r.server.options.Routes().Slots
+	return command.ScanScope{Slots: slots, Shard: r.server.options.Shard, MustOwnAllSlots: slots.InitialShardCount == 1 && r.pipeline.stream.IsResumable()}
+}
+
 // writeMoved sends call to the primary of the shard that routes name for its slot.
 func (r *refuser) writeMoved(replies *resp.Writer, call *command.Call, routes *topology.Routes) {
 	owner := routes.Slots.GetOwner(call.Slot())
+	if r.isOutdated.Load() && owner >= routes.Slots.InitialShardCount {
+		r.writeRefusal(replies, call, refusal{"outdated_client", errorcode.NoPermission, fmt.Sprintf(
+			"This attempt was not executed: a split has moved the key to shard=%d, which this gateway or Go client cannot follow; upgrade it to release 0.5.0", owner)})
+		return
+	}
 	r.server.options.VerifyRoutes()
 	r.recordRefusal(call)
 	if primary, ok := routes.Shards[owner].FindNode(routes.Shards[owner].Primary); ok {

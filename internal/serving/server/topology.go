@@ -1,13 +1,16 @@
 package server
 
 import (
+	"context"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -35,7 +38,10 @@ const (
 )
 
 // topologyView is the node's knowledge of who serves which slots.
-type topologyView struct{ options *Options }
+type topologyView struct {
+	options      *Options
+	encodedSlots atomic.Pointer[encodedSlots]
+}
 
 // checkRoutes reports whether routes is known, and otherwise replies.
 func (s *Server) checkRoutes(replies *resp.Writer, routes *topology.Routes) bool {
@@ -83,11 +89,33 @@ type shardView struct {
 func (t *topologyView) getRoute(routes *topology.Routes, shard int) topology.ShardRoute {
 	route := routes.Shards[shard]
 	if shard == t.options.Shard {
-		if progress := t.options.Executor.Progress(); progress.PrimaryEpoch > route.Epoch {
+		if progress := t.options.Executor.Progress(); progress.PrimaryEpoch > route.Epoch && !followsSource(route, progress) {
 			route.SetPrimary(progress.PrimaryEpoch, progress.Primary)
 		}
 	}
 	return route
+}
+
+// followsSource reports whether the primary in progress is that of the shard from which route's is being split.
+func followsSource(route topology.ShardRoute, progress shard.Progress) bool {
+	_, isMember := route.FindNode(progress.Primary)
+	return route.Source != nil && !isMember
+}
+
+// waitForOwnPrimary is executor.Executor.WaitForPrimary, for which the primary of the shard's source counts as none.
+func (t *topologyView) waitForOwnPrimary(ctx context.Context, afterEpoch gtid.Epoch) shard.Progress {
+	for {
+		t.options.Executor.WaitForPrimary(ctx, afterEpoch)
+		progress, routes := t.options.Executor.Progress(), t.options.Routes()
+		if routes == nil || t.options.Shard >= len(routes.Shards) || !followsSource(routes.Shards[t.options.Shard], progress) {
+			return progress
+		}
+		if ctx.Err() != nil || progress.IsCandidate {
+			progress.PrimaryEpoch, progress.Primary = 0, ""
+			return progress
+		}
+		afterEpoch = max(afterEpoch, progress.PrimaryEpoch)
+	}
 }
 
 // listShards returns the shards that have a primary, each with a few replicas in
@@ -109,7 +137,7 @@ func (t *topologyView) listShards(routes *topology.Routes, clientName string, cl
 	var shards []shardView
 	for shard := range routes.Shards {
 		route := t.getRoute(routes, shard)
-		if primary, ok := route.FindNode(route.Primary); ok && (connectivity == Connected || primary.ID != t.options.NodeID) {
+		if primary, ok := route.FindNode(route.Primary); ok && len(routes.Slots.ListRanges(shard)) > 0 && (connectivity == Connected || primary.ID != t.options.NodeID) {
 			members := append([]topology.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
 			shards = append(shards, shardView{ShardRoute: route, ranges: routes.Slots.ListRanges(shard), members: members})
 		}

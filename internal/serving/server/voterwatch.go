@@ -20,6 +20,8 @@ type VoterWatch struct {
 	// unchanged is nil until it is requested. The next change cancels it.
 	unchanged context.Context
 	cancel    context.CancelFunc
+	// routesReplaced is nil until it is requested. Each Observe closes it.
+	routesReplaced chan struct{}
 }
 
 // Observe takes the routes of a node in ownShard, after Options.Routes has begun to return them.
@@ -40,7 +42,20 @@ func (w *VoterWatch) Observe(routes *topology.Routes, ownShard int) {
 		w.cancel()
 		w.unchanged = nil
 	}
-	w.addresses, w.ranges = addresses, ranges
+	if w.addresses, w.ranges = addresses, ranges; w.routesReplaced != nil {
+		close(w.routesReplaced)
+		w.routesReplaced = nil
+	}
+}
+
+// watchRoutes returns a channel that the next Observe closes. Call it before Options.Routes.
+func (w *VoterWatch) watchRoutes() <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.routesReplaced == nil {
+		w.routesReplaced = make(chan struct{})
+	}
+	return w.routesReplaced
 }
 
 // getContext returns a context that the next change cancels. Call it before Options.Routes, or a change may be missed.

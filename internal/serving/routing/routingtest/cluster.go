@@ -3,7 +3,9 @@ package routingtest
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -43,6 +46,8 @@ type State struct {
 	LinkDelay time.Duration
 	// HasLargeRequests is what INFO reports.
 	HasLargeRequests bool
+	// LacksSubscriptions makes the nodes refuse CASCADE.ROUTES, as release 0.4.0 does.
+	LacksSubscriptions bool
 	// DialDelay is the time that connecting takes.
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
@@ -71,6 +76,11 @@ type Cluster struct {
 	members   []routing.Member
 	// promoted is closed when members changes.
 	promoted chan struct{}
+	// routesChanged is closed when any reply to CASCADE.ROUTE changes.
+	routesChanged chan struct{}
+	slots         *hashslot.Map
+	// sources maps each child to its source.
+	sources map[int]int
 }
 
 // NewCluster returns a cluster that lasts until ctx ends, and calls newHandler for each connection.
@@ -78,6 +88,7 @@ func NewCluster(ctx context.Context, shardCount int, newHandler func() Handler) 
 	return &Cluster{
 		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}, OpenCounts: map[string]int{}, Password: "secret"},
 		epoch: 1, primary: Members[0].Address, published: make(chan struct{}), members: Members, promoted: make(chan struct{}),
+		routesChanged: make(chan struct{}), slots: hashslot.NewEvenMap(shardCount), sources: map[int]int{},
 	}
 }
 
@@ -85,7 +96,32 @@ func NewCluster(ctx context.Context, shardCount int, newHandler func() Handler) 
 func (c *Cluster) Update(change func(*State)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	change(&c.state)
+	promotedAddress := c.state.PromotedAddress
+	if change(&c.state); c.state.PromotedAddress != promotedAddress {
+		c.notifySubscribersLocked()
+	}
+}
+
+func (c *Cluster) notifySubscribersLocked() {
+	close(c.routesChanged)
+	c.routesChanged = make(chan struct{})
+}
+
+// AnnounceSplit adds the shard child, without slots.
+func (c *Cluster) AnnounceSplit(source, child int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sources[child] = source
+	c.notifySubscribersLocked()
+}
+
+// Fork gives ranges to an announced child, which ends each CASCADE.WAITPRIMARY in progress.
+func (c *Cluster) Fork(child int, ranges hashslot.Ranges) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.promoted)
+	c.slots, c.promoted = c.slots.Assign(child, ranges), make(chan struct{})
+	c.notifySubscribersLocked()
 }
 
 // Pause adds addresses to State.IsPaused.
@@ -101,6 +137,7 @@ func (c *Cluster) Publish(primary string) {
 	defer c.mutex.Unlock()
 	close(c.published)
 	c.epoch, c.primary, c.published = c.epoch+1, primary, make(chan struct{})
+	c.notifySubscribersLocked()
 }
 
 // AddVoter adds a voter to every shard, which ends each CASCADE.WAITPRIMARY in progress.
@@ -109,6 +146,7 @@ func (c *Cluster) AddVoter(address string) {
 	defer c.mutex.Unlock()
 	close(c.promoted)
 	c.members, c.promoted = append(slices.Clone(c.members), routing.Member{Address: address, Role: "voter", Region: "east"}), make(chan struct{})
+	c.notifySubscribersLocked()
 }
 
 // Dial is the routing.Dialer.Dial of the cluster.
@@ -151,12 +189,18 @@ func readCommands(ctx context.Context, socket net.Conn, commands chan<- sentComm
 
 func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan sentCommand) {
 	defer socket.Close()
-	handle := c.newHandler()
+	handle, sentRoutes := c.newHandler(), ""
 	for command := range commands {
 		if !c.crossPartition(socket, command.sentAt) {
 			return
 		}
-		reply, isPaused := c.answer(address, command.arguments, handle), false
+		var reply string
+		var isPaused bool
+		if command.arguments[0] == "CASCADE.ROUTES" {
+			reply = c.waitForRoutes(address, command.arguments[1], &sentRoutes)
+		} else {
+			reply = c.answer(address, command.arguments, handle)
+		}
 		if c.Update(func(state *State) { isPaused = state.IsPaused[address] }); reply == StaySilent || isPaused {
 			<-c.ctx.Done()
 			return
@@ -170,12 +214,51 @@ func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan
 	}
 }
 
+// waitForRoutes answers CASCADE.ROUTES with every shard, once any differs from sent.
+func (c *Cluster) waitForRoutes(address, timeoutText string, sent *string) string {
+	timeoutMs, _ := strconv.Atoi(timeoutText)
+	for expired := time.After(time.Duration(timeoutMs) * time.Millisecond); ; {
+		c.mutex.Lock()
+		changed, slots, children, lacksSubscriptions := c.routesChanged, c.slots, slices.Sorted(maps.Keys(c.sources)), c.state.LacksSubscriptions
+		c.mutex.Unlock()
+		if lacksSubscriptions {
+			return "-ERR unknown command 'CASCADE.ROUTES'\r\n"
+		}
+		slotsText, _ := json.Marshal(slots)
+		reply := fmt.Sprintf("*%d\r\n+%s\r\n", 1+2*(c.shardCount+len(children)), slotsText)
+		for shard := range c.shardCount + len(children) {
+			if shard >= c.shardCount {
+				shard = children[shard-c.shardCount]
+			}
+			reply += fmt.Sprintf(":%d\r\n%s", shard, c.answer(address, []string{"CASCADE.ROUTE", strconv.Itoa(shard)}, nil))
+		}
+		if reply != *sent {
+			*sent = reply
+			return reply
+		}
+		select {
+		case <-changed:
+		case <-expired:
+			return "*1\r\n+\r\n"
+		case <-c.ctx.Done():
+			return CloseConnection
+		}
+	}
+}
+
 // crossPartition reports whether a command on socket reaches the node.
 func (c *Cluster) crossPartition(socket net.Conn, sentAt time.Time) bool {
 	var delay time.Duration
 	c.Update(func(state *State) { delay = max(time.Until(state.PartitionEnd), state.LinkDelay-time.Since(sentAt)) })
 	// Setting a deadline fails once either end of a pipe is closed.
 	return delay <= 0 || wakeup.Sleep(c.ctx, delay) && socket.SetDeadline(time.Time{}) == nil
+}
+
+// GetShard returns the shard of the node at address.
+func GetShard(address string) int {
+	_, portText, _ := strings.Cut(address, ":")
+	port, _ := strconv.Atoi(portText)
+	return port - 1
 }
 
 // moveToShard returns the address of a member in a shard. The port is the shard's index plus 1.
@@ -212,11 +295,18 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 		return "+OK\r\n"
 	case "CASCADE.ROUTE":
 		shard, _ := strconv.Atoi(command[1])
-		reply := fmt.Appendf(nil, "*4\r\n:%d\r\n:%d\r\n+%s\r\n*%d\r\n", c.shardCount, epoch, moveToShard(primary, shard), len(members))
+		reply := fmt.Appendf(nil, "*6\r\n:%d\r\n:%d\r\n+%s\r\n*%d\r\n", c.shardCount, epoch, moveToShard(primary, shard), len(members))
 		for _, member := range members {
 			reply = fmt.Appendf(reply, "*3\r\n+%s\r\n+%s\r\n+%s\r\n", moveToShard(member.Address, shard), member.Role, member.Region)
 		}
-		return string(reply)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		slotsText, _ := json.Marshal(c.slots)
+		source, hasSource := c.sources[shard]
+		if !hasSource {
+			source = -1
+		}
+		return string(fmt.Appendf(reply, "+%s\r\n:%d\r\n", slotsText, source))
 	case "CASCADE.WAITPRIMARY":
 		timeoutMs, _ := strconv.Atoi(command[2])
 		if command[1] == strconv.Itoa(epoch) {
@@ -228,7 +318,7 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 			case <-c.ctx.Done():
 			}
 		}
-		shard := int(address[len(address)-1] - '1')
+		shard := GetShard(address)
 		return fmt.Sprintf("*3\r\n:%d\r\n:%d\r\n+%s\r\n", shard, epoch, moveToShard(primary, shard))
 	default:
 		return handle(address, command)
