@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -46,7 +47,8 @@ func (s Shard) CheckNoHiddenPrimary() error {
 		status := health.Status
 		hasStream := status.State == shard.StateStreaming || status.State == shard.StateCatchingUp
 		isAdvancing := hasStream && !s.Health[status.Parent].Reachable && !health.AdvancedAt.IsZero() && health.HeardAt.Sub(health.AdvancedAt) < maxAdvanceAge
-		if health.Reachable && (status.IsCurrent() || isAdvancing) && probe.MatchesPrimary(status) {
+		followsSource := status.SplitPhase == split.PhaseFollowing && status.Primary == ""
+		if health.Reachable && !followsSource && (status.IsCurrent() || isAdvancing) && probe.MatchesPrimary(status) {
 			return fmt.Errorf("primary=%s is working, since node=%s still streams its commits; restore the controllers' link to it, or stop it first", status.Primary, node.ID)
 		}
 	}

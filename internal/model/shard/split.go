@@ -13,7 +13,7 @@ func (o Origin) GetSplitPhase(log gtid.Checkpoint) split.Phase {
 	if o.SplitID == "" {
 		return ""
 	}
-	logged, last := parseOwnership(log), log.History.Last()
+	logged, last := ParseOwnership(log), log.History.Last()
 	switch fork := o.findOwnFork(logged.ListForks()); {
 	case fork == nil && last.Epoch.Generation() < o.Epoch.Generation():
 		return split.PhaseFollowing
@@ -41,7 +41,7 @@ func (o Origin) findOwnFork(forks []split.Fork) *split.Fork {
 
 // GetOwnership returns the ownership with which a primary of shardID would continue log. That has the forks of a forced failover (H6).
 func (o Origin) GetOwnership(shardID int, log gtid.Checkpoint) *split.Ownership {
-	logged, last := parseOwnership(log), log.History.Last()
+	logged, last := ParseOwnership(log), log.History.Last()
 	if last.Epoch >= o.Epoch {
 		return logged
 	}
@@ -57,8 +57,8 @@ func (o Origin) GetOwnership(shardID int, log gtid.Checkpoint) *split.Ownership 
 	return split.NewOwnership(shardID, logged.GetRevision(), forks)
 }
 
-// parseOwnership leaves the error of an invalid configuration to GetMembership.
-func parseOwnership(log gtid.Checkpoint) *split.Ownership {
+// ParseOwnership returns that of the last configuration frame of log. It leaves the error of an invalid configuration to GetMembership.
+func ParseOwnership(log gtid.Checkpoint) *split.Ownership {
 	if log.Configuration == "" {
 		return nil
 	}

@@ -66,7 +66,9 @@ func (r *Replica) GetStatus() shard.Status {
 		LogBase:            r.log.Base(),
 		CurrentAt:          r.clock.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
-	if r.getOrigin() != nil && r.isVoter() {
+	if r.getOrigin() == nil { // A recovery that has fenced this node must still learn of its forks (H6).
+		status.Ownership = shard.ParseOwnership(r.log.Checkpoint())
+	} else if r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.elector.GetTimeout(r.getElectionView())
 	}
 	if incarnation.MayLackAcknowledgedFrames(r.state) {

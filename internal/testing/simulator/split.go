@@ -162,16 +162,9 @@ func (sp *splitter) loseZone(n *node, duration time.Duration) {
 	}
 }
 
-// loseHomeRegion switches off the voters of both shards, and forces a failover of each.
 func (sp *splitter) loseHomeRegion(_ *node, duration time.Duration) {
-	for _, s := range []*simulation{sp.source, sp.child} {
-		for _, n := range s.nodes {
-			if n.region == homeRegion {
-				n.losePower(3*time.Second + duration)
-			}
-		}
-		s.schedule(2500*time.Millisecond, s.forceFailover)
-	}
+	sp.source.loseRegion(3*time.Second + duration)
+	sp.child.loseRegion(3*time.Second + duration)
 }
 
 // observeOwnShard is observeShard with the shard's number.
@@ -330,7 +323,11 @@ func (s *simulation) keepForks(plan *planner.RecoveryPlan) {
 	frames := c.observeForks().PlanSharedFrames(own, plan.Report.History)
 	if frames.End.Sequence > 0 {
 		s.tracef("operator", "%v", planner.DescribeSharedFrames(frames))
-		c.statistics[fmt.Sprintf("shared_frames_of_source=%t", frames.Shard < own)]++
+		if frames.Shard < own {
+			c.statistics["shared_frames_of_source"]++
+		} else {
+			c.statistics["shared_frames_of_child"]++
+		}
 	}
 	for _, sp := range c.splits {
 		if sp.source == s && !plan.IsRebuild {
