@@ -169,3 +169,7 @@ func (s *operationStore) prune(ctx context.Context) error {
 	s.mutex.Unlock()
 	return s.store.WriteDocuments(ctx, expired)
 }
+
+func isFinished(step adminapi.Step) bool {
+	return step.State == adminapi.StateSucceeded || step.State == adminapi.StateFailed
+}

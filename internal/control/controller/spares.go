@@ -21,6 +21,9 @@ import (
 // spareClaimsKey is rewritten with each layout that takes a free spare node, so that two leaders cannot give one node to two shards.
 const spareClaimsKey = "spare_claims"
 
+// maxSparePollRate is about the most spare nodes without a pending request that a round polls.
+const maxSparePollRate = 200
+
 // spareMemory is what a controller remembers between rounds. It is safe for concurrent use.
 type spareMemory struct {
 	mutex  sync.Mutex
@@ -58,26 +61,45 @@ func (m *spareMemory) waitForRound(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// pollSpares polls every spare node, and returns the results of this call.
-func (c *controller) pollSpares(ctx context.Context) []planner.Spare {
+// pollSpares polls the spare nodes that match isDue, or all if that is nil. It returns every spare node's last result.
+func (c *controller) pollSpares(ctx context.Context, isDue func(index int, spare planner.Spare) bool) []planner.Spare {
+	spares := c.spares.getView().Spares
 	ctx, cancel := context.WithTimeout(ctx, firstSilenceTimeout)
 	defer cancel()
-	spares := c.spares.getView().Spares
 	var polls sync.WaitGroup
 	for index := range spares {
+		if isDue != nil && !isDue(index, spares[index]) {
+			continue
+		}
 		polls.Go(func() {
 			spare := &spares[index]
 			status, err := c.nodes.GetSpareStatus(ctx, spare.Node.AdminAddress)
 			if spare.Reachable = err == nil && status.ID == spare.Node.ID; spare.Reachable {
 				spare.Status = status
 			}
+			c.spares.mutex.Lock()
+			defer c.spares.mutex.Unlock()
+			c.spares.spares[index] = *spare
 		})
 	}
 	polls.Wait()
-	c.spares.mutex.Lock()
-	defer c.spares.mutex.Unlock()
-	c.spares.spares = spares
-	return slices.Clone(spares)
+	return spares
+}
+
+// selectDueSpares returns the spare nodes to poll in a round: those that wait for a request, and the others in turn.
+// A fleet that has grown by splits consists mostly of spare nodes, which the monitor polls already.
+func selectDueSpares(view planner.SpareView, round int) func(int, planner.Spare) bool {
+	isChanging := make(map[string]bool)
+	for _, shard := range view.Shards {
+		for id := range shard.Layout.Nodes {
+			isChanging[id] = !shard.Health[id].Reachable
+		}
+		maps.Copy(isChanging, shard.Layout.Withdrawn)
+	}
+	roundCount := 1 + len(view.Spares)/maxSparePollRate
+	return func(index int, spare planner.Spare) bool {
+		return isChanging[spare.Node.ID] || index%roundCount == round%roundCount
+	}
 }
 
 // discoverSpareMembers precedes a request that may start from the cluster file, which does not say where the spare nodes belong.
@@ -87,7 +109,7 @@ func (c *controller) discoverSpareMembers(ctx context.Context, request adminapi.
 	}
 	var view planner.SpareView
 	var polls sync.WaitGroup
-	polls.Go(func() { view.Spares = c.pollSpares(ctx) })
+	polls.Go(func() { view.Spares = c.pollSpares(ctx, nil) })
 	known := c.fleet.getEvery()
 	view.Shards = c.observer.observe(ctx, known, maxHealthAge)
 	polls.Wait()
@@ -107,8 +129,7 @@ func (c *controller) buildSpareView(shards []planner.Shard) planner.SpareView {
 	running, _ := c.operations.listRunning()
 	for _, operation := range running {
 		for _, step := range operation.Steps {
-			isUnfinished := step.State != adminapi.StateSucceeded && step.State != adminapi.StateFailed
-			view.HasOperation[step.Shard] = view.HasOperation[step.Shard] || isUnfinished && planner.SuspendsReplacements(operation.Request)
+			view.HasOperation[step.Shard] = view.HasOperation[step.Shard] || !isFinished(step) && planner.SuspendsReplacements(operation.Request)
 		}
 	}
 	return view
@@ -134,11 +155,12 @@ func (c *controller) completeShards(shards []planner.Shard) []planner.Shard {
 // watchSpares tracks the absent nodes until ctx ends, and replaces them while this controller leads.
 // It runs beside the monitor, which silent spare nodes must not delay.
 func (c *controller) watchSpares(ctx context.Context) {
-	for isRunning := len(c.Cluster.SpareNodes) > 0; isRunning; isRunning = c.spares.waitForRound(ctx) {
-		spares := c.pollSpares(ctx)
+	var isDue func(int, planner.Spare) bool
+	for round, isRunning := 0, len(c.Cluster.SpareNodes) > 0; isRunning; round, isRunning = round+1, c.spares.waitForRound(ctx) {
+		spares := c.pollSpares(ctx, isDue)
 		view := c.buildSpareView(c.observer.observe(ctx, c.fleet.getEvery(), monitoredHealthAge))
 		c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
-		view.AbsentSince = view.TrackAbsences()
+		view.AbsentSince, isDue = view.TrackAbsences(), selectDueSpares(view, round)
 		c.spares.mutex.Lock()
 		c.spares.absentSince = view.AbsentSince
 		c.spares.mutex.Unlock()

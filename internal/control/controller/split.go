@@ -121,7 +121,7 @@ func (c *controller) readSplitOperation(ctx context.Context, state topology.Spli
 
 func isRunningSplit(operation adminapi.Operation, state topology.SplitState) bool {
 	return operation.State == adminapi.StateRunning && formatSplitID(operation.StartedAt, state.Source) == state.ID &&
-		slices.ContainsFunc(operation.Steps, func(step adminapi.Step) bool { return step.Shard == state.Source && step.State != adminapi.StateFailed })
+		slices.ContainsFunc(operation.Steps, func(step adminapi.Step) bool { return step.Shard == state.Source && !isFinished(step) })
 }
 
 func (c *controller) callSource(ctx context.Context, view planner.SplitView, action planner.SplitAction) (split.Result, error) {

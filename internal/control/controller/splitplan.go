@@ -27,7 +27,9 @@ func (c *controller) newSplitPlanner(ctx context.Context, spares []planner.Spare
 func (c *controller) planSplits(ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard) error {
 	var spares []planner.Spare
 	var polls sync.WaitGroup
-	polls.Go(func() { spares = c.pollSpares(ctx) })
+	polls.Go(func() {
+		spares = c.pollSpares(ctx, func(_ int, spare planner.Spare) bool { return spare.Status.Assignment == nil })
+	})
 	sources := make(fleet)
 	for _, source := range shards {
 		sources[source.ID] = source.Shard
@@ -69,7 +71,7 @@ func (c *controller) planSplit(
 	running, _ := c.operations.listRunning()
 	for _, other := range running {
 		if other.Request.ID != request.ID && planner.ChangesShape(other.Request) && slices.ContainsFunc(other.Steps, func(step adminapi.Step) bool {
-			return step.Shard == source.ID && step.State != adminapi.StateSucceeded && step.State != adminapi.StateFailed
+			return step.Shard == source.ID && !isFinished(step)
 		}) {
 			return fmt.Errorf("operation=%s (%s) is changing the shard; wait for it, or cancel it", other.Request.ID, other.Summary)
 		}

@@ -6,23 +6,30 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/model/topology"
 )
 
 // describeSpares returns the state of each spare node, and a warning about those that a replacement could not use.
 func (o Observation) describeSpares() (statuses []adminapi.SpareStatus, warnings []string) {
-	free, silentHosts := o.Spares.ListFreeSpares(), make(map[string]bool)
+	isFree, wasRemoved, silentHosts, shards := make(map[string]bool), make(map[string]bool), make(map[string]bool), o.Spares.IndexMembers()
+	for _, node := range o.Spares.ListFreeSpares() {
+		isFree[node.ID] = true
+	}
+	for _, view := range o.Spares.Shards {
+		for id := range view.Layout.MinIssueTimes {
+			wasRemoved[id] = true
+		}
+	}
 	for _, spare := range o.Spares.Spares {
 		node := spare.Node
 		status := adminapi.SpareStatus{ID: node.ID, Host: node.Host, Zone: node.Zone, Region: node.Region, State: adminapi.SpareUnusable}
-		switch shard, isMember := o.Spares.FindShardOf(node.ID); {
+		switch shard, isMember := shards[node.ID]; {
 		case isMember:
 			status.State, status.Shard = adminapi.SpareMember, &shard.ID
-		case o.Spares.WasRemoved(node.ID):
+		case wasRemoved[node.ID]:
 			status.Detail = "its removal from a shard has revoked its certificate; give it a new id"
 		case !spare.Reachable:
 			status.State, silentHosts[node.Host] = adminapi.SpareUnreachable, true
-		case slices.ContainsFunc(free, func(other topology.NodeSpec) bool { return other.ID == node.ID }):
+		case isFree[node.ID]:
 			status.State = adminapi.SpareFree
 		case spare.Status.Assignment != nil:
 			status.Detail = fmt.Sprintf("it holds data of shard=%d, which does not list it; if this lasts, stop it and empty its data directory", spare.Status.Assignment.Shard)

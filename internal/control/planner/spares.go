@@ -102,21 +102,15 @@ func (v SpareView) ListAssignedSpares() (assigned []topology.NodeSpec) {
 	return assigned
 }
 
-// FindShardOf returns the shard that has node id as a member.
-func (v SpareView) FindShardOf(id string) (Shard, bool) {
-	index := slices.IndexFunc(v.Shards, func(shard Shard) bool { return shard.Layout.Nodes[id].ID != "" })
-	if index < 0 {
-		return Shard{}, false
+// IndexMembers returns the shard of each member, by its ID.
+func (v SpareView) IndexMembers() map[string]*Shard {
+	shards := make(map[string]*Shard)
+	for index, shard := range slices.Backward(v.Shards) {
+		for id := range shard.Layout.Nodes {
+			shards[id] = &v.Shards[index]
+		}
 	}
-	return v.Shards[index], true
-}
-
-// WasRemoved reports whether a shard has removed node id, and so has revoked its certificate.
-func (v SpareView) WasRemoved(id string) bool {
-	return slices.ContainsFunc(v.Shards, func(shard Shard) bool {
-		_, wasRemoved := shard.Layout.MinIssueTimes[id]
-		return wasRemoved
-	})
+	return shards
 }
 
 // ListFreeSpares returns the spare nodes that any shard may take. A host with a drained node offers none.
@@ -159,12 +153,13 @@ type SpareRequest struct {
 // A release erases data, so it needs the layout's record of the withdrawal, and a working primary that no longer counts the node.
 // The node of a canceled split must say itself that it has no fork, since the store may be an old copy.
 func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
+	shards := v.IndexMembers()
 	for _, spare := range v.Spares {
 		id, assignment := spare.Node.ID, spare.Status.Assignment
 		if !spare.Reachable {
 			continue
 		}
-		if shard, isMember := v.FindShardOf(id); isMember && assignment == nil && shard.IsStoreCurrent() {
+		if shard, isMember := shards[id]; isMember && assignment == nil && shard.IsStoreCurrent() {
 			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: nodeapi.Assignment{Shard: shard.ID}})
 		} else if !isMember && assignment != nil && slices.ContainsFunc(v.Shards, func(shard Shard) bool {
 			isCanceledChild := shard.Layout.Split.IsCanceled() && shard.IsStoreCurrent() && !spare.Status.MayHaveFork

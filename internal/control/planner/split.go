@@ -140,7 +140,7 @@ func (v SplitView) describePendingCopy() string {
 		health := child.Health[node.ID]
 		if !child.isCopied(node) && (!isLost(node) || isVoter(node) && lostVoterCount > spareVoterCount) {
 			return fmt.Sprintf("copying to shard %d: %d of %d nodes have caught up; %s", child.ID, len(child.selectNodes(child.isCopied)), len(child.Layout.Nodes),
-				cmp.Or(health.Status.Disk.RebuildError, child.describeState(node.ID)))
+				child.describeCopy(node.ID))
 		}
 		if health.Reachable {
 			statuses = append(statuses, health.Status)
@@ -150,6 +150,22 @@ func (v SplitView) describePendingCopy() string {
 		return "waiting to fork: " + err.Error()
 	}
 	return ""
+}
+
+// describeCopy leaves out the lag, with which each poll would rewrite the operation for hours.
+func (s Shard) describeCopy(id string) string {
+	switch health := s.Health[id]; {
+	case !health.Reachable:
+		return id + " does not answer yet"
+	case health.Status.Disk.RebuildError != "":
+		return id + " cannot copy: " + health.Status.Disk.RebuildError
+	case health.Status.State == shard.StateRebuilding:
+		return id + " is fetching a snapshot"
+	case health.Status.State == shard.StateStreaming || health.Status.State == shard.StateCatchingUp:
+		return id + " is catching up"
+	default:
+		return fmt.Sprintf("%s is %s", id, health.Status.State)
+	}
 }
 
 // checkClientsFollowSplits refuses while a client is connected that would fail on the moved slots.
