@@ -26,6 +26,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Speed of a commit
 
+- [Where the time goes](where-the-time-goes.md)
 - [When to cut a frame](batch-pacing.md)
 - [The processor time of replication](replication-io.md)
 - [An event loop for client connections](event-loop.md)
