@@ -103,7 +103,7 @@ func (c *controller) observeSplit(ctx context.Context, childID int) (view planne
 		}
 		return monitoredHealthAge
 	})
-	view.Source, view.Child = observed[0], observed[1]
+	view.Source, view.Child, view.Now = observed[0], observed[1], time.Now()
 	return view, operation, nil
 }
 

@@ -64,7 +64,7 @@ func (o Observation) describeSplits() (statuses []adminapi.SplitStatus) {
 		if state == nil {
 			continue
 		}
-		status, isListed := planner.SplitView{Source: shards[state.Source], Child: shards[id]}.Describe()
+		status, isListed := planner.SplitView{Source: shards[state.Source], Child: shards[id], Now: o.Time}.Describe()
 		if isListed && slices.ContainsFunc(o.Shards, func(view planner.Shard) bool { return view.ID == id || view.ID == state.Source }) {
 			statuses = append(statuses, status)
 		}

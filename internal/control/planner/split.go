@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
@@ -21,6 +22,9 @@ import (
 // minVoterCount is the number of voters with which a new shard still survives a failure.
 const minVoterCount = 3
 
+// startTimeout is how long a node that has never answered may still be getting its shard.
+const startTimeout = 30 * time.Second
+
 // ErrSplitCanceled reports that a split has ended without a fork.
 var ErrSplitCanceled = errors.New("the split was canceled")
 
@@ -29,6 +33,7 @@ type SplitView struct {
 	Source, Child Shard
 	// EndReason, unless empty, says why the split's operation no longer runs.
 	EndReason string
+	Now       time.Time
 }
 
 // SplitAction is what a split needs next. It is zero once the split is done or canceled.
@@ -131,7 +136,8 @@ func (v SplitView) describePendingCopy() string {
 	child := v.Child
 	isLost := func(node topology.NodeSpec) bool {
 		health := child.Health[node.ID]
-		return !health.Reachable && health.Condition == Down
+		hasStarted := health.Status.ID != "" || v.Now.Sub(health.HeardAt) > startTimeout
+		return !health.Reachable && health.Condition == Down && hasStarted
 	}
 	lostVoterCount := len(child.selectNodes(func(node topology.NodeSpec) bool { return isVoter(node) && isLost(node) }))
 	spareVoterCount := (len(child.selectNodes(isVoter)) - minVoterCount) / 2

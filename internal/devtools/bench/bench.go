@@ -196,21 +196,14 @@ func (o *Options) applyDefaults(ctx context.Context) error {
 	return err
 }
 
-func (b *Bench) listAllShards() (shards []int) {
-	for shard := range b.client.ShardCount() {
-		shards = append(shards, shard)
-	}
-	return shards
-}
-
 func (b *Bench) prepareStreams(ctx context.Context) (err error) {
-	shardCount := b.client.ShardCount()
+	allShards := b.client.ListShards()
 	if len(b.options.Shards) == 0 {
-		b.options.Shards = b.listAllShards()
+		b.options.Shards = allShards
 	}
 	for index, shard := range b.options.Shards {
-		if shard < 0 || shard >= shardCount || slices.Contains(b.options.Shards[:index], shard) {
-			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
+		if !slices.Contains(allShards, shard) || slices.Contains(b.options.Shards[:index], shard) {
+			return fmt.Errorf("shard=%d is repeated or not one of shards=%v", shard, allShards)
 		}
 	}
 	if b.options.HasCustomerTags {

@@ -74,7 +74,7 @@ func newChurner(bench *Bench, schedule Schedule) (*churner, error) {
 	}
 	c := &churner{bench: bench, churn: churn, random: random, plan: plan, shards: bench.options.Shards, ledAt: map[string]time.Time{}}
 	if !schedule.Start.IsZero() { // Other machines follow the same plan, whichever shards they load.
-		c.shards = bench.listAllShards()
+		c.shards = bench.client.ListShards()
 	}
 	return c, nil
 }
