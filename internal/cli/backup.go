@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -56,7 +56,7 @@ the AWS credentials file.`,
 	}
 	f, flags := &backupFlags{adminFlags: addAdminFlags(command)}, command.Flags()
 	flags.StringVar(&f.location, "to", "", locationUsage)
-	command.PersistentFlags().IntSliceVar(&f.shards, "shard", nil, "back up only these `shards`")
+	command.PersistentFlags().IntSliceVar(&f.shards, "shard", nil, "back up only these `shards`, and those that are split from them")
 	command.PersistentFlags().StringVar(&f.tlsDirectory, "tls-directory", "", "`directory` with the backup certificate that nodes require (default: the cluster file's)")
 	flags.BoolVar(&f.isFollowing, "follow", false, "keep running until interrupted")
 	flags.DurationVar(&f.options.ArchiveInterval, "archive-interval", 5*time.Second, "how often to archive the log")
@@ -77,67 +77,49 @@ func (f *backupFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}
-	shardOptions, err := f.prepareShards(command)
+	shards, buildOptions, err := f.prepareShards(command, store)
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(command.Context())
-	if !f.isFollowing {
-		group.SetLimit(maxConcurrentSnapshots)
-	}
-	// One shard's failure must not cost the others their backup.
-	failures, repositories := make([]error, len(shardOptions)), make([]backup.Repository, len(shardOptions))
-	for index, options := range shardOptions {
-		options.Repository.Store = store
-		repositories[index] = options.Repository
-		group.Go(func() error {
-			archiver, err := backup.NewArchiver(ctx, options)
-			if err != nil {
-				return err
-			}
-			if f.isFollowing {
-				archiver.Follow(ctx)
-			} else if err := archiver.BackUp(ctx); err != nil {
-				failures[index] = fmt.Errorf("back up shard=%d: %w", options.Repository.Shard, err)
-			}
-			return nil
-		})
-	}
-	if err := errors.Join(group.Wait(), errors.Join(failures...)); err != nil || f.isFollowing {
+	repositories, err := (&backup.ClusterBackup{BuildOptions: buildOptions, IsFollowing: f.isFollowing}).Run(command.Context(), shards)
+	if err != nil || f.isFollowing {
 		return err
 	}
 	return printBackups(command, repositories, f.isJSON)
 }
 
-// prepareShards returns the archiver options of each selected shard, without a store.
-func (f *backupFlags) prepareShards(command *cobra.Command) (shardOptions []backup.Options, err error) {
+// prepareShards returns the selected shards, and a function that returns the archiver options of any shard.
+func (f *backupFlags) prepareShards(command *cobra.Command, store objectstore.Store) (shards []int, buildOptions func(shard int) backup.Options, err error) {
 	access, err := f.newNetwork()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	urls, httpClient, err := f.resolveControllers()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	controllers := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
 	status, err := f.listShards(command, controllers)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if index := slices.IndexFunc(f.shards, func(shard int) bool { _, found := status.FindShard(shard); return !found }); index >= 0 {
-		return nil, fmt.Errorf("--shard=%d: the cluster has shard_count=%d", f.shards[index], len(status.Shards))
-	}
+	known := make(map[int]adminapi.ShardStatus)
 	for _, shard := range status.Shards {
-		if len(f.shards) > 0 && !slices.Contains(f.shards, shard.ID) {
-			continue
-		}
-		options := f.options
-		options.Repository = backup.Repository{ClusterID: status.ClusterID, Shard: shard.ID}
-		options.ShardCount, options.HTTPClient = len(status.Shards), access.HTTPClient()
-		options.Source = backup.NewNodes(shard, access, controllers)
-		shardOptions = append(shardOptions, options)
+		known[shard.ID], shards = shard, append(shards, shard.ID)
 	}
-	return shardOptions, nil
+	if index := slices.IndexFunc(f.shards, func(shard int) bool { return !slices.Contains(shards, shard) }); index >= 0 {
+		return nil, nil, fmt.Errorf("--shard=%d: the cluster has no such shard among its shard_count=%d", f.shards[index], len(shards))
+	}
+	if len(f.shards) > 0 {
+		shards = f.shards
+	}
+	return shards, func(shard int) backup.Options {
+		options := f.options
+		options.Repository = backup.Repository{Store: store, ClusterID: status.ClusterID, Shard: shard}
+		options.ShardCount, options.HTTPClient = cmp.Or(status.InitialShardCount, len(status.Shards)), access.HTTPClient()
+		options.Source = backup.NewNodes(adminapi.ShardStatus{ID: shard, Nodes: known[shard].Nodes}, access, controllers)
+		return options
+	}, nil
 }
 
 // listShards takes the shards' nodes from the controllers or, while those are
@@ -154,13 +136,13 @@ func (f *backupFlags) listShards(command *cobra.Command, controllers *adminapi.C
 	if err != nil {
 		return adminapi.Status{}, err
 	}
-	status = adminapi.Status{ClusterID: cluster.ID, Shards: make([]adminapi.ShardStatus, cluster.ShardCount)}
+	status = adminapi.Status{ClusterID: cluster.ID, InitialShardCount: cluster.ShardCount}
+	nodes := make(map[int][]adminapi.NodeStatus)
 	for _, node := range cluster.Nodes {
-		if node.Shard >= cluster.ShardCount {
-			continue // Only the controllers know whether a split has created it.
-		}
-		shard := &status.Shards[node.Shard]
-		shard.ID, shard.Nodes = node.Shard, append(shard.Nodes, adminapi.NodeStatus{ID: node.ID, Role: node.Role, Region: node.Region, AdminAddress: node.Admin.Address})
+		nodes[node.Shard] = append(nodes[node.Shard], adminapi.NodeStatus{ID: node.ID, Role: node.Role, Region: node.Region, AdminAddress: node.Admin.Address})
+	}
+	for _, shard := range cluster.ListShards() {
+		status.Shards = append(status.Shards, adminapi.ShardStatus{ID: shard, Nodes: nodes[shard]})
 	}
 	return status, nil
 }
@@ -174,8 +156,9 @@ and its nodes report the backup's age. This ends both until the next backup. It
 deletes nothing.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			shardOptions, err := f.prepareShards(command)
-			for _, options := range shardOptions {
+			shards, buildOptions, err := f.prepareShards(command, nil)
+			for _, shard := range shards {
+				options := buildOptions(shard)
 				report := nodeapi.BackupReport{ClusterID: options.Repository.ClusterID, Shard: options.Repository.Shard}
 				// A node that has the first report may learn of the backup again from a voter that has yet to get it.
 				_ = options.Source.Report(command.Context(), report)

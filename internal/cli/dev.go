@@ -47,6 +47,7 @@ cluster restarts from its data and from DIRECTORY/cluster.yaml, which you may ed
 	_ = command.MarkPersistentFlagRequired("dir")
 	flags := command.Flags()
 	flags.IntVar(&f.options.ShardCount, "shards", 0, "`number` of shards (default 1)")
+	flags.IntSliceVar(&f.options.SplitShards, "split-shards", nil, splitShardsUsage)
 	flags.StringVar(&f.options.Topology, "topology", "", "small (8 nodes a shard, the default), full (29), regions (voters in three regions), or a `file`")
 	flags.IntVar(&f.options.SpareHostCount, "spare-hosts", 0, "`number` of spare hosts in each zone")
 	flags.DurationVar(&f.replaceAfter, "replace-after", 0, "how long a node is unreachable before a spare host replaces it (default 30m)")

@@ -28,7 +28,7 @@ var (
 )
 
 // layoutFlagNames are the flags that apply only while the cluster file does not exist.
-var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "standby-controller", "spare", "base-port", "data-dir", "by-host"}
+var layoutFlagNames = []string{"shards", "split-shards", "voter", "relay", "reader", "controller", "standby-controller", "spare", "base-port", "data-dir", "by-host"}
 
 type initFlags struct {
 	directory, originalDirectory         string
@@ -75,6 +75,7 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 	flags.IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
 	flags.StringVar(&f.layout.DataDirectory, "data-dir", "", "`directory` for data on each machine (default: data, beside the cluster file)")
 	flags.BoolVar(&f.layout.IsByHost, "by-host", false, "write one entry for each machine, not one for each node")
+	flags.IntSliceVar(&f.layout.SplitShards, "split-shards", nil, splitShardsUsage)
 	flags.StringVar(&f.originalDirectory, "restore-of", "", "`directory` of the cluster whose backup this one will be restored from")
 	flags.BoolVar(&f.renewAll, "renew", false, "replace all certificates except the authority's")
 	_ = command.MarkFlagRequired("dir")

@@ -194,35 +194,34 @@ func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report re
 		return report, err
 	}
 	nodes, nodesErr := f.selectNodes(cluster)
-	targets, targetsErr := f.parseTargets(cluster.ShardCount)
+	if index := slices.IndexFunc(nodes, func(node config.Node) bool { return !slices.Contains(cluster.ListShards(), node.Shard) }); index >= 0 {
+		return report, fmt.Errorf("node=%s has shard=%d, which is neither below shard_count=%d nor in split_shards", nodes[index].ID, nodes[index].Shard, cluster.ShardCount)
+	}
+	targets, targetsErr := f.parseTargets(cluster.ListShards())
 	if err := errors.Join(nodesErr, targetsErr); err != nil {
 		return report, err
 	}
-	source, err := f.findSource(ctx, cluster.ID)
+	archived, err := f.findSource(ctx, cluster.ID)
 	if err != nil {
 		return report, err
 	}
-	if err := backup.AlignTargets(ctx, source, targets); err != nil {
+	if err := backup.AlignTargets(ctx, archived[0], targets); err != nil {
 		return report, err
 	}
-	if cluster.ShardCount > 1 && !f.isOneInstant() {
-		report.Warning = partialPaymentsWarning
+	plans, err := planShards(ctx, cluster, nodes, archived, targets)
+	if err != nil {
+		return report, err
 	}
-	plans := map[int]backup.Plan{}
+	if targets[0] == (backup.Target{}) {
+		report.Warning = describeOmittedShards(cluster, archived)
+	}
+	if len(targets) > 1 && !f.isOneInstant() {
+		report.Warning += partialPaymentsWarning
+	}
 	for _, node := range nodes {
-		if node.Shard >= cluster.ShardCount {
-			return report, fmt.Errorf("node=%s has shard=%d, and the new cluster has shard_count=%d", node.ID, node.Shard, cluster.ShardCount)
-		}
-		plan, isPlanned := plans[node.Shard]
-		if source.Shard = node.Shard; !isPlanned {
-			if plan, err = source.PlanRestore(ctx, targets[node.Shard]); err != nil {
-				return report, err
-			}
-			plans[node.Shard] = plan
+		plan := plans[node.Shard]
+		if !slices.ContainsFunc(report.Shards, func(s restoredShard) bool { return s.Shard == node.Shard }) {
 			report.Shards = append(report.Shards, restoredShard{node.Shard, targets[node.Shard].String(), plan.Last, plan.Time.UTC()})
-		}
-		if plan.Generation.ShardCount != cluster.ShardCount {
-			return report, fmt.Errorf("the backup has shard_count=%d, but the new cluster has shard_count=%d", plan.Generation.ShardCount, cluster.ShardCount)
 		}
 		options := datadir.Options{
 			FS: vfs.Default, Path: node.DataDirectory, ClusterID: cluster.ID, Shard: node.Shard, NodeID: node.ID, Logger: logger.With("node", node.ID),
@@ -252,8 +251,8 @@ func (f *restoreFlags) selectNodes(cluster *config.Cluster) ([]config.Node, erro
 	}), nil
 }
 
-// parseTargets returns the target of each shard.
-func (f *restoreFlags) parseTargets(shardCount int) ([]backup.Target, error) {
+// parseTargets returns the target of each of shards, by its number.
+func (f *restoreFlags) parseTargets(shards []int) ([]backup.Target, error) {
 	var byDefault backup.Target
 	if f.timeText != "" {
 		var err error
@@ -261,25 +260,25 @@ func (f *restoreFlags) parseTargets(shardCount int) ([]backup.Target, error) {
 			return nil, fmt.Errorf("--time=%q: expected RFC 3339, such as 2027-01-08T04:30:00Z", f.timeText)
 		}
 	}
-	targets := slices.Repeat([]backup.Target{byDefault}, shardCount)
+	targets := slices.Repeat([]backup.Target{byDefault}, slices.Max(shards)+1)
 	for index, text := range slices.Concat(f.lastTokens, f.beforeTokens) {
 		token, err := gtid.ParseToken(text)
 		if err != nil {
 			return nil, err
 		}
-		if token.Shard >= shardCount || token.Sequence == 0 || targets[token.Shard] != byDefault {
-			return nil, fmt.Errorf("target=%s: expected a sequence above 0, a shard below shard_count=%d, and one target for each shard", text, shardCount)
+		if !slices.Contains(shards, token.Shard) || token.Sequence == 0 || targets[token.Shard] != byDefault {
+			return nil, fmt.Errorf("target=%s: expected a sequence above 0, a shard below shard_count or in split_shards, and one target for each shard", text)
 		}
 		targets[token.Shard] = backup.Target{GTID: token.GTID, IsExclusive: index >= len(f.lastTokens)}
 	}
 	return targets, nil
 }
 
-// findSource returns a repository of the cluster to restore from.
-func (f *restoreFlags) findSource(ctx context.Context, newClusterID string) (backup.Repository, error) {
+// findSource returns the repositories of the cluster to restore from, at least one.
+func (f *restoreFlags) findSource(ctx context.Context, newClusterID string) ([]backup.Repository, error) {
 	repositories, err := listRepositories(ctx, f.location)
 	if err != nil {
-		return backup.Repository{}, err
+		return nil, err
 	}
 	var clusterIDs []string
 	for _, repository := range repositories {
@@ -291,11 +290,11 @@ func (f *restoreFlags) findSource(ctx context.Context, newClusterID string) (bac
 		source.ClusterID = f.sourceCluster
 	}
 	if !slices.Contains(clusterIDs, source.ClusterID) {
-		return source, fmt.Errorf("--source-cluster=%q: expected one of %q", f.sourceCluster, clusterIDs)
+		return nil, fmt.Errorf("--source-cluster=%q: expected one of %q", f.sourceCluster, clusterIDs)
 	}
 	if source.ClusterID == newClusterID {
 		// A surviving node of the old cluster could otherwise bring its longer history back.
-		return source, fmt.Errorf("the new cluster has the backup's cluster_id=%s; a restore needs a new cluster_id", newClusterID)
+		return nil, fmt.Errorf("the new cluster has the backup's cluster_id=%s; a restore needs a new cluster_id", newClusterID)
 	}
-	return source, nil
+	return slices.DeleteFunc(repositories, func(r backup.Repository) bool { return r.ClusterID != source.ClusterID }), nil
 }

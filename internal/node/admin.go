@@ -44,6 +44,7 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("/v1/log", h.checkReaderFormat(h.serveDonor))
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, h.serveExcluded)
 	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(h.serveRecord))
+	mux.Handle("POST "+nodeapi.RequireBackupPath, jsonhttp.Handle(h.handleRequireBackup))
 	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(h.handleBackupReport))
 	mux.HandleFunc("GET "+delivery.Path, h.serveDeliveries)
 	h.registerReconciliation(mux)

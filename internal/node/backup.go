@@ -62,6 +62,13 @@ func (h *Host) handleBackupReport(request *http.Request) (struct{}, error) {
 	return struct{}{}, h.saveBackupProgress()
 }
 
+func (h *Host) handleRequireBackup(*http.Request) (struct{}, error) {
+	for known := h.backup.progress.Load(); known == nil || known.IsZero(); known = h.backup.progress.Load() {
+		h.backup.progress.CompareAndSwap(known, new(nodeapi.NewPendingBackup()))
+	}
+	return struct{}{}, h.saveBackupProgress()
+}
+
 // saveBackupProgress skips the write if progress has only advanced a little.
 func (h *Host) saveBackupProgress() error {
 	h.backup.mutex.Lock()

@@ -35,6 +35,8 @@ const StateUnreachable shard.State = "unreachable"
 type Status struct {
 	ClusterID string        `json:"cluster_id"`
 	Shards    []ShardStatus `json:"shards"`
+	// InitialShardCount is the cluster file's shard_count. Release 0.4.0, which has no splits, leaves it 0.
+	InitialShardCount int `json:"initial_shard_count,omitempty"`
 	// Controller is the controller that answered, and Leader the one that
 	// repairs trees and runs operations.
 	Controller string `json:"controller"`

@@ -125,6 +125,11 @@ func isRunningSplit(operation adminapi.Operation, state topology.SplitState) boo
 }
 
 func (c *controller) callSource(ctx context.Context, view planner.SplitView, action planner.SplitAction) (split.Result, error) {
+	if action.IsFork {
+		if err := c.requireChildBackup(ctx, view); err != nil {
+			return split.Result{}, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, forkTimeout)
 	defer cancel()
 	call := c.nodes.Fork

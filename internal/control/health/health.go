@@ -35,7 +35,7 @@ type Observation struct {
 // BuildStatus returns the status of the observed shards and of the store.
 func (o Observation) BuildStatus() adminapi.Status {
 	status := adminapi.Status{
-		ClusterID: o.Cluster.ID, Controller: o.ControllerID, Leader: o.LeaderID,
+		ClusterID: o.Cluster.ID, InitialShardCount: o.Cluster.ShardCount, Controller: o.ControllerID, Leader: o.LeaderID,
 		Controllers: o.Controllers, StandbyControllers: o.StandbyControllers, FormatHeld: o.IsFormatHeld,
 	}
 	var highestVersion shard.FormatVersion

@@ -12,6 +12,9 @@ import (
 // BackupPath takes a BackupReport by POST.
 const BackupPath = "/v1/backup"
 
+// RequireBackupPath takes a POST, after which the node expires only what a later BackupReport covers.
+const RequireBackupPath = "/v1/require-backup"
+
 // BackupProgress says how far a shard can be restored. It is zero for a shard
 // that is not backed up.
 type BackupProgress struct {
@@ -37,4 +40,15 @@ type BackupReport struct {
 func (c *Client) ReportBackup(ctx context.Context, address string, report BackupReport) error {
 	_, err := jsonhttp.Call[struct{}](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+BackupPath, report)
 	return err
+}
+
+// RequireBackup tells a node that its shard is to be backed up, unless it knows of a backup.
+func (c *Client) RequireBackup(ctx context.Context, address string) error {
+	_, err := jsonhttp.Call[struct{}](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+RequireBackupPath, nil)
+	return err
+}
+
+// NewPendingBackup returns the progress of a backup that cannot restore anything yet.
+func NewPendingBackup() BackupProgress {
+	return BackupProgress{CurrentAt: time.Unix(0, 0), SnapshotAt: time.Unix(0, 0)}
 }

@@ -107,13 +107,13 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 
 // startShards starts the nodes shard by shard, a few shards ahead of the last writable one.
 func (c *Cluster) startShards(ctx context.Context) error {
-	nodeIDs := make([][]string, c.Config.ShardCount)
+	nodeIDs := make(map[int][]string)
 	for _, node := range c.Config.Nodes {
 		shard := min(node.Shard, len(nodeIDs)-1) // The nodes of splits start last.
 		nodeIDs[shard] = append(nodeIDs[shard], node.ID)
 	}
-	for shard := range nodeIDs {
-		if shard >= maxStartingShardCount {
+	for _, shard := range c.Config.ListShards() {
+		if shard >= maxStartingShardCount && shard < c.Config.ShardCount {
 			if _, err := c.WaitForPrimary(ctx, shard-maxStartingShardCount); err != nil {
 				return err
 			}
@@ -255,8 +255,8 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(status.Shards) < c.Config.ShardCount {
-			return fmt.Errorf("status has %d of %d shards", len(status.Shards), c.Config.ShardCount)
+		if len(status.Shards) < len(c.Config.ListShards()) {
+			return fmt.Errorf("status has %d of %d shards", len(status.Shards), len(c.Config.ListShards()))
 		}
 		for _, shard := range status.Shards {
 			if !shard.Converged && !shard.Healthy { // The upgrade tests start the first release, which reports only Healthy.

@@ -26,6 +26,8 @@ type Options struct {
 
 	// ShardCount defaults to 1.
 	ShardCount int
+	// SplitShards is that of the cluster file, for a cluster that will be restored.
+	SplitShards []int
 	// Topology is TopologySmall (the default), TopologyFull or a file's path.
 	Topology string
 	// SpareHostCount is the number of spare hosts in each zone.
@@ -107,7 +109,7 @@ func createClusterFile(path string, options Options) error {
 	}
 	cluster := config.NewCluster()
 	cluster.ID = provision.GenerateClusterID("dev")
-	cluster.ShardCount = cmp.Or(options.ShardCount, 1)
+	cluster.ShardCount, cluster.SplitShards = cmp.Or(options.ShardCount, 1), options.SplitShards
 	if cluster.ShardCount < 1 || cluster.ShardCount > maxShardCount {
 		return fmt.Errorf("shard_count=%d: expected 1 to %d", cluster.ShardCount, maxShardCount)
 	}
@@ -171,7 +173,7 @@ func checkOptionsMatch(cluster *config.Cluster, options Options) error {
 	if err != nil {
 		return fmt.Errorf("another topology: %w", err)
 	}
-	expected := &config.Cluster{ShardCount: cluster.ShardCount}
+	expected := &config.Cluster{ShardCount: cluster.ShardCount, SplitShards: cluster.SplitShards}
 	topology.addProcesses(expected)
 	if len(expected.Nodes) != len(cluster.Nodes) {
 		return fmt.Errorf("%d nodes, not the %d of topology=%s", len(cluster.Nodes), len(expected.Nodes), options.Topology)

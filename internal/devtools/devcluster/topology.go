@@ -165,7 +165,7 @@ func (t Topology) addProcesses(cluster *config.Cluster) {
 			}
 		}
 	}
-	for shard := range cluster.ShardCount {
+	for _, shard := range cluster.ListShards() {
 		for _, node := range shardTemplate {
 			node.ID, node.Shard = fmt.Sprintf("s%d-%s", shard, node.ID), shard
 			cluster.Nodes = append(cluster.Nodes, node)

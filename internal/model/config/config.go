@@ -25,6 +25,8 @@ type Cluster struct {
 	// ID distinguishes this cluster's disks and streams from any other's.
 	ID         string `yaml:"cluster_id"`
 	ShardCount int    `yaml:"shard_count"`
+	// SplitShards lists the further shards of a cluster that is restored from a backup with splits.
+	SplitShards []int `yaml:"split_shards,omitempty,flow"`
 	// Rule is the durability rule that shards are created with.
 	Rule     durability.Rule `yaml:"rule"`
 	Settings Settings        `yaml:"settings"`

@@ -72,10 +72,7 @@ func (h Host) BuildNode(shardID int) Node {
 
 // expandHosts replaces c.Hosts by their nodes.
 func (c *Cluster) expandHosts(path string, lines map[string]int) error {
-	allShards := make([]int, min(max(c.ShardCount, 0), MaxShardCount)) // The count is not validated yet.
-	for shardID := range allShards {
-		allShards[shardID] = shardID
-	}
+	allShards := c.ListShards()
 	for index, host := range c.Hosts {
 		key := fmt.Sprintf("hosts[%d]", index)
 		if host.Shards == nil {

@@ -47,6 +47,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	v.check(c.Version == FormatVersion, "version", c.Version, "this release reads version %d", FormatVersion)
 	v.checkName("cluster_id", c.ID)
 	v.check(c.ShardCount >= 1 && c.ShardCount <= MaxShardCount, "shard_count", c.ShardCount, "expected 1 to %d", MaxShardCount)
+	v.checkSplitShards(c)
 	_, err := durability.ParseRule(string(c.Rule))
 	v.check(err == nil, "rule", c.Rule, "expected majority, cross_zone, cross_region, all or region_majority")
 	v.checkSettings(c.Settings)
@@ -146,8 +147,8 @@ func (v *validator) checkProcess(key string, process Process) {
 
 func (v *validator) checkNode(key string, node Node, c *Cluster) {
 	v.checkProcess(key, node.Process)
-	mayBeChild := len(c.SpareNodes) > 0 && node.Shard < MaxShardCount // A split needs spare nodes.
-	v.check(node.Shard >= 0 && (node.Shard < c.ShardCount || mayBeChild), key+".shard", node.Shard, "expected 0 to %d, as shard_count=%d", c.ShardCount-1, c.ShardCount)
+	mayBeChild := len(c.SpareNodes) > 0 && node.Shard >= 0 && node.Shard < MaxShardCount // A split needs spare nodes.
+	v.check(c.hasShard(node.Shard) || mayBeChild, key+".shard", node.Shard, "expected 0 to %d, as shard_count=%d", c.ShardCount-1, c.ShardCount)
 	isKnownRole := node.Role == shard.RoleVoter || node.Role == shard.RoleRelay || node.Role == shard.RoleReader
 	v.check(isKnownRole, key+".role", node.Role, "expected voter, relay or reader")
 }
@@ -176,10 +177,10 @@ func (v *validator) checkAddress(key, address string) (host string, isValid bool
 
 // checkShards refuses a shard that could never commit.
 func (v *validator) checkShards(c *Cluster) {
-	voters := make([][]durability.Member, c.ShardCount)
-	candidates := make([]string, c.ShardCount)
+	voters := make(map[int][]durability.Member)
+	candidates := make(map[int]string)
 	for _, node := range c.Nodes {
-		if node.Role != shard.RoleVoter || node.Shard >= c.ShardCount {
+		if node.Role != shard.RoleVoter {
 			continue
 		}
 		voters[node.Shard] = append(voters[node.Shard], durability.Member{ID: node.ID, Zone: node.Zone, Region: node.Region})
@@ -187,7 +188,8 @@ func (v *validator) checkShards(c *Cluster) {
 			candidates[node.Shard] = node.ID
 		}
 	}
-	for shard, ackSet := range voters {
+	for _, shard := range c.ListShards() {
+		ackSet := voters[shard]
 		if candidates[shard] == "" {
 			v.check(false, "shard_count", c.ShardCount, "shard %d has no voter that can become primary", shard)
 			continue

@@ -142,6 +142,7 @@ func NewDonor(options DonorOptions) *Donor {
 	d.mux.Handle("POST "+sessionsPath+"/{session}/records", handleStream(d.sendRecords))
 	d.mux.Handle("GET "+sessionsPath+"/{session}/digest", jsonhttp.Handle(d.getDigest))
 	d.mux.Handle("GET "+sessionsPath+"/{session}/part", handleStream(d.sendPart))
+	d.mux.Handle("GET "+checkpointsPath+"{sequence}", jsonhttp.Handle(d.getCheckpoint))
 	d.mux.Handle("GET "+logPath, handleStream(d.sendLog))
 	d.removeDirectory(options.Directory)
 	return d

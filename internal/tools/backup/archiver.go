@@ -35,6 +35,7 @@ type Source interface {
 // Options configures an Archiver.
 type Options struct {
 	Repository Repository
+	// ShardCount is the cluster's before any split.
 	ShardCount int
 	HTTPClient *http.Client
 	Source     Source
@@ -47,7 +48,9 @@ type Options struct {
 	// SnapshotLimit, unless nil, bounds the concurrent snapshots of the
 	// archivers that Follow with it. The others keep archiving their logs.
 	SnapshotLimit *semaphore.Weighted
-	Logger        *slog.Logger
+	// OnChild, unless nil, is called repeatedly with each shard whose fork the archived log has. It must not block.
+	OnChild func(shard int)
+	Logger  *slog.Logger
 }
 
 // Archiver backs up one shard. A repository must have one at a time.
@@ -100,7 +103,9 @@ func NewArchiver(ctx context.Context, options Options) (*Archiver, error) {
 	var catalog Catalog
 	err := catalog.readGenerations(ctx, options.Repository)
 	generation, _ := catalog.FindGeneration(catalog.highestNumber)
-	return &Archiver{options: options, writeFailed: wakeup.New(), state: archiveState{generation: generation, highestNumber: catalog.highestNumber}}, err
+	archiver := &Archiver{options: options, writeFailed: wakeup.New(), state: archiveState{generation: generation, highestNumber: catalog.highestNumber}}
+	archiver.reportChildren(generation)
+	return archiver, err
 }
 
 func (a *Archiver) getState() archiveState {
@@ -162,7 +167,7 @@ func (a *Archiver) archiveAndReport(ctx context.Context) error {
 	if !state.isAudited && state.generation.Number > 0 {
 		return archiveErr
 	}
-	progress := nodeapi.BackupProgress{CurrentAt: time.Unix(0, 0), SnapshotAt: time.Unix(0, 0)}
+	progress := nodeapi.NewPendingBackup()
 	if state.isRestorable() {
 		progress = nodeapi.BackupProgress{Archived: state.generation.End.Position().GTID, CurrentAt: state.generation.CurrentAt, SnapshotAt: state.newest.Time}
 	}

@@ -36,6 +36,8 @@ type Catalog struct {
 	listedParts     map[string]objectstore.Object
 	// damagedNames names the damaged parts and chunks, and documentDamage describes the unreadable documents.
 	damagedNames, documentDamage []string
+	// suspectNames holds the damagedNames of the last audit, which a restore reads again.
+	suspectNames map[string]bool
 	// damagedSnapshots holds the unreadable descriptions of snapshots.
 	damagedSnapshots []objectstore.Object
 	// framesBeforeGap is indexed by snapshot ID. Only readFramesBeforeGap sets it.

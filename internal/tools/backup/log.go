@@ -15,8 +15,8 @@ import (
 func (a *Archiver) extendGeneration(ctx context.Context) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.state.generation.Number == 0 {
-		return nil
+	if err := a.startAtForkLocked(ctx); err != nil || a.state.generation.Number == 0 {
+		return err
 	}
 	attemptCount, discontinuityCount := 0, 0
 	err := a.tryDonors(ctx, func(donor Donor) error {
@@ -89,6 +89,7 @@ func (a *Archiver) saveGenerationLocked(ctx context.Context, generation Generati
 		return err
 	}
 	a.state.generation, a.state.highestNumber = generation, generation.Number
+	a.reportChildren(generation)
 	return nil
 }
 

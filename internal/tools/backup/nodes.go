@@ -15,6 +15,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 )
 
 // nodeTimeout bounds the wait for a node or a controller that does not answer.
@@ -35,6 +36,8 @@ type Donor struct {
 	FormatVersion shard.FormatVersion
 	// LastEpoch is that of its log's last frame, or 0 if its log is empty.
 	LastEpoch gtid.Epoch
+	// Fork is the one that has created the shard, if the node's log has it.
+	Fork *split.Fork
 }
 
 // Nodes reaches the nodes of one shard directly. The controllers only tell it
@@ -73,7 +76,11 @@ func callEach(ctx context.Context, members []adminapi.NodeStatus, call func(ctx 
 
 // ListDonors returns the current nodes, best first.
 func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
-	go n.refreshMembers(ctx)
+	if len(*n.members.Load()) == 0 { // A split has created the shard.
+		n.refreshMembers(ctx)
+	} else {
+		go n.refreshMembers(ctx)
+	}
 	requestedAt, members := time.Now(), slices.Clone(*n.members.Load())
 	var donorsByID sync.Map
 	err = callEach(ctx, members, func(ctx context.Context, index int) error {
@@ -87,6 +94,7 @@ func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 		lag := max(time.Duration(status.LagMs*float64(time.Millisecond)), status.Clock.Wall.Sub(status.CurrentAt))
 		donorsByID.Store(member.ID, Donor{
 			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-lag), FormatVersion: status.Durable.FormatVersion, LastEpoch: status.History.Last().Epoch,
+			Fork: status.Ownership.FindFork(n.shard),
 		})
 		return err
 	})

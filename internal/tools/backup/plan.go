@@ -51,7 +51,9 @@ type Plan struct {
 	isTimeLate bool
 	// Snapshots holds those from which the log reaches Last, newest first.
 	Snapshots []Snapshot
-	// chunks is the contiguous log after the oldest of Snapshots.
+	// base, unless nil, leads to the fork that has created the shard. Snapshots are then those of base.
+	base *Plan
+	// chunks is the contiguous log after base, or the oldest of Snapshots.
 	chunks []chunk
 	// highestEpoch is the highest of the whole repository.
 	highestEpoch gtid.Epoch
@@ -92,15 +94,23 @@ func (r Repository) PlanRestore(ctx context.Context, target Target) (Plan, error
 	if err != nil {
 		return Plan{}, err
 	}
-	isSuspect := map[string]bool{}
+	catalog.suspectNames = map[string]bool{}
 	for _, name := range catalog.damagedNames {
-		isSuspect[name] = true
+		catalog.suspectNames[name] = true
 	}
+	plan, err := r.planInRepository(ctx, catalog, target)
+	if errors.Is(err, ErrNotCovered) {
+		return r.planFromSource(ctx, catalog, target, err)
+	}
+	return plan, err
+}
+
+func (r Repository) planInRepository(ctx context.Context, catalog *Catalog, target Target) (Plan, error) {
 	var failures []error
 	for catalog.classifyObjects(nil); ; {
 		plan, err := r.planInCatalog(ctx, catalog, target)
 		if err == nil {
-			err = plan.verifyObjects(ctx, isSuspect)
+			err = plan.verifyObjects(ctx, catalog.suspectNames)
 		}
 		var failed objectError
 		if err == nil {
@@ -165,6 +175,9 @@ func (r Repository) planInWindow(ctx context.Context, catalog *Catalog, window W
 	}
 	for _, generation := range catalog.Generations {
 		plan.highestEpoch = max(plan.highestEpoch, generation.End.Position().Epoch)
+		if generation.Fork != nil {
+			plan.highestEpoch = max(plan.highestEpoch, generation.Fork.ChildEpoch)
+		}
 	}
 	for _, s := range slices.Backward(catalog.Snapshots) {
 		if s.Generation == window.Generation && window.FirstGTID.Sequence <= s.getSequence() && s.getSequence() <= plan.Last.Sequence {

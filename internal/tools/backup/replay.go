@@ -18,6 +18,11 @@ const applyBatchSize = 1 << 20
 
 // replayLog applies the archived frames after engine's own, up to the target.
 func (p Plan) replayLog(ctx context.Context, engine *storage.Engine) error {
+	if p.base != nil && engine.AppliedSequence() < p.base.Last.Sequence {
+		if err := p.base.replayLog(ctx, engine); err != nil {
+			return err
+		}
+	}
 	chunks, _ := selectContiguous(p.chunks, engine.AppliedSequence())
 	for ; len(chunks) > 0 && engine.AppliedSequence() < p.Last.Sequence; chunks = chunks[1:] {
 		frames, err := p.Repository.readChunk(ctx, chunks[0])

@@ -26,6 +26,7 @@ import (
 	"example.com/cascade/internal/base/objectstore"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
@@ -43,7 +44,7 @@ const (
 // Generation describes an unbroken stretch of archived log.
 type Generation struct {
 	Number int `json:"number"`
-	// ShardCount is the cluster's. It decides which keys the shard holds.
+	// ShardCount is the cluster's before any split. With the forks in the log it decides which keys the shard holds.
 	ShardCount int `json:"shard_count"`
 	// Start is the sequence after which the log is archived, and End its end.
 	Start gtid.Sequence   `json:"start"`
@@ -52,6 +53,8 @@ type Generation struct {
 	CurrentAt time.Time `json:"current_at"`
 	// FormatVersion is the highest that the shard has had.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
+	// Fork, unless nil, has created the shard at Start.
+	Fork *split.Fork `json:"fork,omitempty"`
 	// Audit is the repository's last one while this generation was the newest.
 	Audit Audit `json:"audit,omitzero"`
 }

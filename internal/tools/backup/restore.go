@@ -164,7 +164,7 @@ func (r *restorer) stageSnapshot(ctx context.Context, source Snapshot) error {
 	if err := r.saveProgress(); err != nil {
 		return err
 	}
-	if err := r.Repository.downloadSnapshot(ctx, source, r.staging); err != nil {
+	if err := r.getSnapshotRepository().downloadSnapshot(ctx, source, r.staging); err != nil {
 		return fmt.Errorf("download snapshot=%s: %w", source.ID, err)
 	}
 	r.progress.IsDownloaded = true

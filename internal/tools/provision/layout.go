@@ -36,6 +36,7 @@ func ParseMachine(text string) (Machine, error) {
 // Layout is a uniform deployment: each machine of a role runs one node of every shard.
 type Layout struct {
 	ShardCount                      int
+	SplitShards                     []int
 	Machines                        map[shard.Role][]Machine
 	Controllers, StandbyControllers []Machine
 	// Spares each get a spare node for every shard, and config.DefaultSpareReplicaCount at least.
@@ -50,7 +51,7 @@ type Layout struct {
 // BuildCluster returns the layout as a cluster file with a new id and no security section.
 func (l Layout) BuildCluster() *config.Cluster {
 	cluster := config.NewCluster()
-	cluster.ID, cluster.ShardCount = GenerateClusterID("cascade"), l.ShardCount
+	cluster.ID, cluster.ShardCount, cluster.SplitShards = GenerateClusterID("cascade"), l.ShardCount, l.SplitShards
 
 	controllerPortCounts := make(map[string]int)
 	for index, machine := range slices.Concat(l.Controllers, l.StandbyControllers) {
@@ -71,7 +72,7 @@ func (l Layout) BuildCluster() *config.Cluster {
 		cluster.Hosts = hosts
 		return cluster
 	}
-	for shardID := range l.ShardCount {
+	for _, shardID := range cluster.ListShards() {
 		for _, host := range hosts {
 			cluster.Nodes = append(cluster.Nodes, host.BuildNode(shardID))
 		}
@@ -88,7 +89,7 @@ func (l Layout) buildHosts() (hosts []config.Host, spareHosts []config.SpareHost
 				Name: machine.Name, Zone: machine.Zone, Region: machine.Region, Role: role, NodeName: fmt.Sprintf("%s%d", role, index+1),
 				Address: machine.Address, BasePort: l.BasePort + usedPortCounts[machine.Address], DataDirectory: l.DataDirectory,
 			})
-			usedPortCounts[machine.Address] += l.ShardCount
+			usedPortCounts[machine.Address] += slices.Max(append([]int{l.ShardCount - 1}, l.SplitShards...)) + 1
 		}
 	}
 	for _, machine := range l.Spares {
