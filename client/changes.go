@@ -20,6 +20,8 @@ type ChangeOptions struct {
 	// Follow waits for new transactions. Otherwise the feed ends once it has all
 	// that were committed when it started.
 	Follow bool
+	// Splits says that the caller reads the feed of each new shard in Change.Splits. Otherwise the feed ends with ErrSplit there.
+	Splits bool
 }
 
 // Change is a committed transaction.
@@ -30,6 +32,16 @@ type Change struct {
 	Time     time.Time
 	Payments []PaymentChange
 	Writes   []WriteChange
+	// Splits lists the shards in whose feeds some keys continue from here. It needs ChangeOptions.Splits.
+	Splits []SplitChange
+}
+
+// SplitChange is the start of a new shard.
+type SplitChange struct {
+	// Slots holds the first and the last slot of each range that has moved.
+	Slots [][2]int
+	// After names the new shard, and starts its feed without a gap.
+	After Token
 }
 
 // PaymentChange is a payment that was executed or declined.
@@ -64,7 +76,7 @@ type WriteChange struct {
 // or a repeat. It reads from a replica, as ReadAfter does, and moves to another
 // one when that fails. An error ends the feed: ErrPurged if the replicas no
 // longer have the next transaction, ErrForeignToken if options.After is not in
-// the shard's history, or the last failure once RetryTimeout has passed.
+// the shard's history, ErrSplit, or the last failure once RetryTimeout has passed.
 func (c *Client) Changes(ctx context.Context, shard int, options ChangeOptions) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		for lines, err := range c.ChangeLines(ctx, shard, options) {
@@ -99,6 +111,10 @@ type encodedChange struct {
 		MemberBytes []byte `json:"member_base64"`
 		ValueBytes  []byte `json:"value_base64"`
 	} `json:"writes"`
+	Splits []struct {
+		Slots [][2]int `json:"slots"`
+		After string   `json:"after"`
+	} `json:"splits"`
 }
 
 func parseChange(line string) (change Change, err error) {
@@ -115,6 +131,13 @@ func parseChange(line string) (change Change, err error) {
 	}
 	for index, w := range encoded.Writes {
 		change.Writes[index] = WriteChange{w.Operation, w.Key + string(w.KeyBytes), w.Member + string(w.MemberBytes), w.Value + string(w.ValueBytes)}
+	}
+	for _, split := range encoded.Splits {
+		after, err := ParseToken(split.After)
+		if err != nil {
+			return Change{}, fmt.Errorf("parse split: %w", err)
+		}
+		change.Splits = append(change.Splits, SplitChange{split.Slots, after})
 	}
 	change.Token, err = ParseToken(encoded.Token)
 	return change, err

@@ -18,8 +18,8 @@ const changesBufferSize = 256 << 10
 // changesCommand holds the flags of `cascade changes`.
 type changesCommand struct {
 	*clientFlags
-	afterText, clusterID string
-	isFollowing          bool
+	afterText, clusterID   string
+	isFollowing, hasSplits bool
 }
 
 func newChangesCommand() *cobra.Command {
@@ -41,6 +41,7 @@ a gap or a repeat if that fails. A read-only account suffices.`,
 	flags.StringVar(&c.afterText, "after", "", "start after this `token` (default: at the oldest retained transaction)")
 	flags.StringVar(&c.clusterID, "cluster-id", "", "`id` of the cluster that issued --after, if that token is too old to show it")
 	flags.BoolVar(&c.isFollowing, "follow", false, "wait for new transactions until interrupted")
+	flags.BoolVar(&c.hasSplits, "splits", false, "print a line for each split, and continue; read the new shard's feed too (default: fail there)")
 	flags.StringVar(&c.client.Region, "region", "", "`region` whose replicas to prefer (default: the voters')")
 	return command
 }
@@ -50,7 +51,7 @@ func (c *changesCommand) run(command *cobra.Command, shardText string) error {
 	if err != nil {
 		return fmt.Errorf("shard=%q: expected a number", shardText)
 	}
-	options := client.ChangeOptions{Follow: c.isFollowing, ClusterID: c.clusterID}
+	options := client.ChangeOptions{Follow: c.isFollowing, Splits: c.hasSplits, ClusterID: c.clusterID}
 	if command.Flags().Changed("after") {
 		token, err := client.ParseToken(c.afterText)
 		if err != nil {

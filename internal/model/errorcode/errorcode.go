@@ -43,6 +43,7 @@ const (
 	OutOfMemory   Code = "OOM"
 	Overflow      Code = "OVERFLOW"
 	Purged        Code = "PURGED"
+	Split         Code = "SPLIT"
 	Stale         Code = "STALE"
 	TryAgain      Code = "TRYAGAIN"
 	Unavailable   Code = "UNAVAILABLE"
@@ -79,7 +80,7 @@ const (
 )
 
 var outcomes = map[Code]Outcome{
-	BadToken: OutcomeRejected, Purged: OutcomeRejected, NoSession: OutcomeRejected,
+	BadToken: OutcomeRejected, Purged: OutcomeRejected, Split: OutcomeRejected, NoSession: OutcomeRejected,
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
 	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected, Channel: OutcomeRejected,
 

@@ -38,6 +38,8 @@ type Request struct {
 	After *gtid.GTID
 	// IsClusterNamed says that the consumer has named this cluster as the issuer of After.
 	IsClusterNamed bool
+	// FollowsSplits says that the consumer reads the feed of each shard that a line's "splits" names.
+	FollowsSplits bool
 	// MaxCount bounds the transactions. The last one may exceed MaxSize, in bytes.
 	MaxCount, MaxSize int
 }
@@ -68,6 +70,9 @@ func Read(log *wal.Log, commit gtid.Sequence, request Request) (Batch, error) {
 		err = r.checkStart(history)
 	}
 	if err == nil {
+		err = r.skipInherited()
+	}
+	if err == nil {
 		err = r.readLog()
 	}
 	token := gtid.Token{Shard: request.Shard, GTID: r.batch.Last}
@@ -96,6 +101,8 @@ type reader struct {
 	writes  []writeset.Write
 	// omittedCount counts the transactions that had only session records.
 	omittedCount int
+	// splitError is set if the batch ends before a split.
+	splitError error
 }
 
 func (r *reader) checkStart(history gtid.Set) error {
@@ -134,6 +141,7 @@ func (r *reader) readLog() error {
 	} else if boundary.Sequence == start && boundary != r.batch.Last {
 		return ErrForeignToken // The history may hold an old epoch only in a summary.
 	}
+	first := r.batch.Last
 	for !r.isFull() {
 		frames, err := cursor.Next(r.batch.Committed.Sequence, readSize)
 		if err != nil {
@@ -148,17 +156,23 @@ func (r *reader) readLog() error {
 			}
 		}
 	}
+	if r.batch.Last == first {
+		return r.splitError
+	}
 	return nil
 }
 
 func (r *reader) isFull() bool {
 	return r.batch.Count >= r.request.MaxCount || len(r.batch.Lines) >= r.request.MaxSize || r.omittedCount >= maxOmittedCount ||
-		r.batch.LongLine != nil
+		r.batch.LongLine != nil || r.splitError != nil
 }
 
 // addFrame adds the frame's transactions after Last until the batch is full.
 func (r *reader) addFrame(f frame.Frame) (err error) {
 	payload := f.Payload()
+	if f.Kind() == frame.KindConfiguration && f.FirstSequence() > r.batch.Last.Sequence {
+		return r.addSplits(f)
+	}
 	if f.Kind() != frame.KindTransactions || writeset.DecodeFirst(payload).Kind == writeset.Stage {
 		r.batch.Last = f.Position().GTID
 		return nil

@@ -24,11 +24,14 @@ const (
 	maxChangesTimeout   = time.Minute
 )
 
-// parseChanges parses: shard [AFTER token] [CLUSTER cluster_id] [COUNT count] [BLOCK milliseconds].
+// parseChanges parses: shard [AFTER token] [CLUSTER cluster_id] [COUNT count] [BLOCK milliseconds] [SPLITS].
 func parseChanges(operands [][]byte, ownShard int, clusterID string) (request changefeed.Request, timeout time.Duration, err error) {
 	request = changefeed.Request{Shard: ownShard, MaxCount: math.MaxInt}
 	if shard, ok := resp.ParseInteger(operands[0]); !ok || shard != int64(ownShard) {
 		return request, 0, fmt.Errorf("shard=%.32q is not this node's shard=%d", operands[0], ownShard)
+	}
+	if last := len(operands) - 1; last%2 == 1 && isKeyword(operands[last], "splits") {
+		request.FollowsSplits, operands = true, operands[:last]
 	}
 	for option := range slices.Chunk(operands[1:], 2) {
 		name, value := option[0], option[len(option)-1]
@@ -52,7 +55,7 @@ func parseChanges(operands [][]byte, ownShard int, clusterID string) (request ch
 		case isKeyword(name, "block") && isNumber:
 			timeout = time.Duration(min(number, maxChangesTimeout.Milliseconds())) * time.Millisecond
 		default:
-			return request, 0, fmt.Errorf("syntax error at option=%.32q: expected AFTER token, CLUSTER cluster_id, or COUNT or BLOCK with a non-negative integer", name)
+			return request, 0, fmt.Errorf("syntax error at option=%.32q: expected AFTER token, CLUSTER cluster_id, COUNT or BLOCK with a non-negative integer, or SPLITS as the last", name)
 		}
 	}
 	return request, timeout, nil
@@ -92,6 +95,8 @@ func runChanges(c *connection, operands [][]byte) {
 	case errors.Is(err, changefeed.ErrForeignToken) && request.After != nil && !c.router.checkMayDeny(*request.After, readAt):
 	case errors.Is(err, changefeed.ErrForeignToken), errors.Is(err, changefeed.ErrAmbiguousToken):
 		c.router.refuse("token", errorcode.BadToken, "%v", err)
+	case errors.Is(err, changefeed.ErrSplit):
+		c.router.refuse("token", errorcode.Split, "%v", err)
 	case errors.Is(err, changefeed.ErrBehind):
 		c.router.refuse("stale", errorcode.Stale, "%v", err)
 	case err != nil:
