@@ -32,6 +32,8 @@ var (
 	ErrPurged = errors.New("the changes are no longer retained")
 	// ErrForeignToken means that a token is from another shard or history.
 	ErrForeignToken = errors.New("token is refused")
+	// ErrSplit means that some keys continue in a new shard's feed. Set ChangeOptions.Splits, and read that feed too.
+	ErrSplit = errors.New("the shard was split")
 )
 
 // ChangeLines is Changes for a caller that forwards the feed: it yields batches
@@ -134,6 +136,8 @@ func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, err
 			return batch, err
 		case code == errorcode.BadToken:
 			return batch, fmt.Errorf("%w: %w", ErrForeignToken, err)
+		case code == errorcode.Split:
+			return batch, fmt.Errorf("%w: %w", ErrSplit, err)
 		}
 		failures[f.address] = err
 		f.shard.recordFailure(f.address)
@@ -169,7 +173,10 @@ func (f *feed) request(ctx context.Context, address string, arguments ...string)
 	if f.ClusterID != "" {
 		command = append(command, "CLUSTER", f.ClusterID)
 	}
-	fields, err := routing.ParseArray(f.send(ctx, address, append(command, arguments...))[0], 3)
+	if command = append(command, arguments...); f.Splits {
+		command = append(command, "SPLITS")
+	}
+	fields, err := routing.ParseArray(f.send(ctx, address, command)[0], 3)
 	if f.hasIssuedAfter && f.ClusterID == "" && err != nil && strings.Contains(err.Error(), errorcode.AmbiguousTokenText) {
 		if f.ClusterID, err = f.readClusterID(ctx, address); err == nil {
 			return f.request(ctx, address, arguments...)

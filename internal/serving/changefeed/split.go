@@ -58,7 +58,7 @@ func (r *reader) addSplits(f frame.Frame) error {
 		}
 	}
 	if len(changes) > 0 && !r.request.FollowsSplits {
-		r.splitError = fmt.Errorf("%w, which gives slots=%s to shard=%d; pass SPLITS, and read the feed of each new shard too", ErrSplit, changes[0].Slots, changes[0].Shard)
+		r.splitError = fmt.Errorf("%w, which gives slots=%s to shard=%d; pass SPLITS or --splits, and read the feed of each new shard too", ErrSplit, changes[0].Slots, changes[0].Shard)
 		return nil
 	}
 	if r.batch.Last = f.Position().GTID; len(changes) == 0 {
