@@ -31,7 +31,7 @@ func newForkedLog(t *testing.T, isImposed bool) *wal.Log {
 	add := func(kind frame.Kind, payload []byte) error {
 		return log.Append(frame.Build(log.Last(), frame.Header{Kind: kind, Epoch: 3, Count: 1}, payload))
 	}
-	encoded := []byte(membership.Encode("v1"))
+	encoded := membership.Encode("v1")
 	if err := errors.Join(add(frame.KindConfiguration, encoded), add(frame.KindTransactions, builder.Bytes()), add(frame.KindConfiguration, encoded), log.Sync()); err != nil {
 		t.Fatal(err)
 	}
