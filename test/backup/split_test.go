@@ -3,6 +3,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -107,6 +108,40 @@ func TestRestoreBeforeAtAndAfterSplits(t *testing.T) {
 			}
 			requireCommand(t, "verify", "--dir", options.Directory)
 		})
+	}
+}
+
+// readFeed returns the payment keys in the feed that starts at after, and in those of the shards that it names.
+func readFeed(t *testing.T, connected *client.Client, after client.Token, followsSplits bool) (keys []string, _ error) {
+	for change, err := range connected.Changes(t.Context(), after.Shard, client.ChangeOptions{After: &after, Splits: followsSplits}) {
+		if err != nil {
+			return keys, err
+		}
+		for _, payment := range change.Payments {
+			keys = append(keys, payment.Key)
+		}
+		for _, split := range change.Splits {
+			moved, err := readFeed(t, connected, split.After, followsSplits)
+			requireNoError(t, err)
+			keys = append(keys, moved...)
+		}
+	}
+	return keys, nil
+}
+
+func TestFeedsHaveEachPaymentOnceAcrossSplits(t *testing.T) {
+	s := startSplitSource(t)
+	payRound(t, s.client, 0)
+	s.split(0, splitTags[1])
+	payRound(t, s.client, 1)
+	s.split(1, splitTags[2])
+	payRound(t, s.client, 2)
+	if keys, err := readFeed(t, s.client, client.Token{}, false); !errors.Is(err, client.ErrSplit) || len(keys) != len(splitTags) {
+		t.Errorf("a consumer that does not follow splits got keys=%q and error=%v, expected the first round and ErrSplit", keys, err)
+	}
+	keys, err := readFeed(t, s.client, client.Token{}, true)
+	if expected := "{a}0 {a}1 {a}2 {b}0 {b}1 {b}2 {c}0 {c}1 {c}2"; err != nil || strings.Join(slices.Sorted(slices.Values(keys)), " ") != expected {
+		t.Errorf("the feeds have keys=%q and error=%v, expected %s", keys, err, expected)
 	}
 }
 

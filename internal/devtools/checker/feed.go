@@ -102,6 +102,9 @@ func (c *consumer) readBatch(connection *connection) (isAtEnd bool, err error) {
 	if c.isInRun {
 		arguments[1], arguments[2] = "AFTER", gtid.Token{Shard: c.recorder.options.Shard, GTID: c.runs[len(c.runs)-1].Last}.String()
 	}
+	if c.recorder.options.FollowsSplits {
+		arguments = append(arguments, "SPLITS")
+	}
 	reply, err := redis.Values(connection.Do("CASCADE.CHANGES", arguments...))
 	if err != nil {
 		return false, err
