@@ -197,6 +197,9 @@ func (e *execution) newToken(id gtid.GTID) gtid.Token {
 			id = e.getLatestGTID() // The first frame of this epoch is not applied yet.
 		}
 	}
+	if id.Epoch.Generation() != e.gtid.Epoch.Generation() { // A repeated request gets the token of its first reply, also from a child shard.
+		return gtid.Token{Shard: e.primary.findWriter(id), GTID: id}
+	}
 	return gtid.Token{Shard: e.primary.Shard, GTID: id}
 }
 
