@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // planRecoveries fills in the steps of a recovery, after the splits of the whole fleet have shown which shards have slots.
@@ -27,8 +29,9 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 		}
 		lines, err := view.DescribeSplitsOf(shard, request)
 		step.SharedFrames = view.PlanSharedFrames(shard.ID, step.Recovery.History)
-		step.Changes = slices.Concat(step.Changes, lines, planner.DescribeSharedFrames(step.SharedFrames))
-		return err
+		warnings, sharedErr := view.CheckSharedFrames(shard.ID, gtid.Max(step.Recovery.History.Last(), step.SharedFrames.End), request)
+		step.Changes = slices.Concat(step.Changes, lines, planner.DescribeSharedFrames(step.SharedFrames), warnings)
+		return cmp.Or(err, sharedErr)
 	})
 }
 

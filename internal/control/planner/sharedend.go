@@ -22,7 +22,7 @@ func (v ForkView) PlanSharedFrames(shardID int, chosen gtid.Set) (plan adminapi.
 		}
 		otherID := request.Source + request.Child - shardID
 		hasFork := false
-		for _, status := range v.listReachableLogs(otherID) {
+		for _, status := range v.findShard(otherID).listReachableLogs() {
 			last := chosen.Last()
 			end := findSharedEnd(request, status)
 			if last.Compare(end) < 0 && plan.End.Compare(end) < 0 && status.History.MayContain(last) && status.LogBase <= last.Sequence {
@@ -33,6 +33,44 @@ func (v ForkView) PlanSharedFrames(shardID int, chosen gtid.Set) (plan adminapi.
 		plan.KeepsSource = plan.KeepsSource || request.Child == shardID && (!hasFork || plan.End.Sequence > 0)
 	}
 	return plan
+}
+
+// CheckSharedFrames refuses a forced failover of shardID whose history ends at last, with the result of PlanSharedFrames, if that precedes
+// a fork and voters of the other side may come back with more. It returns a warning for each side of which request confirms the loss.
+func (v ForkView) CheckSharedFrames(shardID int, last gtid.GTID, request adminapi.Request) (warnings []string, err error) {
+	for _, requested := range v.listRequestedSplits() {
+		fork := FindFork(v.forks, requested.Child)
+		hasFork := last.Epoch.Generation() >= requested.ChildEpoch.Generation() || fork != nil && fork.Last.Sequence > 0 && last.Compare(fork.Last) >= 0
+		if hasFork || requested.Source != shardID && requested.Child != shardID {
+			continue
+		}
+		other := v.findShard(requested.Source + requested.Child - shardID)
+		if unconfirmed := other.listUnconfirmedVoters(request.ConfirmStopped); len(unconfirmed) > 0 && !request.DryRun {
+			return nil, fmt.Errorf("no reachable node has all the transactions that this shard shares with shard=%d from before their split; start its voters=%v, "+
+				"or if they are lost too, add their zones or region to --confirm-stopped", other.ID, listIDs(unconfirmed))
+		}
+		if len(other.listUnconfirmedVoters(nil)) > 0 {
+			warnings = append(warnings, fmt.Sprintf("warning: the lost voters of shard %d may have more transactions from before the split; "+
+				"force a failover of that shard too before any of them starts", other.ID))
+		}
+	}
+	return warnings, nil
+}
+
+// findShard returns a shard without nodes if the view lacks shardID.
+func (v ForkView) findShard(shardID int) Shard {
+	if index := slices.IndexFunc(v.shards, func(s Shard) bool { return s.ID == shardID }); index >= 0 {
+		return v.shards[index]
+	}
+	return Shard{ID: shardID}
+}
+
+// listUnconfirmedVoters returns the unreachable voters that confirmed does not name as stopped.
+func (s Shard) listUnconfirmedVoters(confirmed []string) []topology.NodeSpec {
+	return s.selectNodes(func(node topology.NodeSpec) bool {
+		return isVoter(node) && !s.Health[node.ID].Reachable &&
+			!slices.ContainsFunc(confirmed, func(target string) bool { return namesNode(target, node, s.Layout.Nodes) })
+	})
 }
 
 // listRequestedSplits returns those that have forked, or that a forced failover of their source makes fork.
@@ -48,12 +86,10 @@ func (v ForkView) listRequestedSplits() (requests []split.Split) {
 	return requests
 }
 
-func (v ForkView) listReachableLogs(shardID int) (statuses []shard.Status) {
-	if index := slices.IndexFunc(v.shards, func(s Shard) bool { return s.ID == shardID }); index >= 0 {
-		for _, node := range v.shards[index].Layout.ListNodes() {
-			if health := v.shards[index].Health[node.ID]; health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding {
-				statuses = append(statuses, health.Status.Status)
-			}
+func (s Shard) listReachableLogs() (statuses []shard.Status) {
+	for _, node := range s.Layout.ListNodes() {
+		if health := s.Health[node.ID]; health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding {
+			statuses = append(statuses, health.Status.Status)
 		}
 	}
 	return statuses

@@ -77,14 +77,8 @@ func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (line
 }
 
 func (v ForkView) checkChildStopped(childID int, confirmed []string) error {
-	var child Shard
-	if index := slices.IndexFunc(v.shards, func(s Shard) bool { return s.ID == childID }); index >= 0 {
-		child = v.shards[index]
-	}
-	unconfirmed := child.selectNodes(func(node topology.NodeSpec) bool {
-		return isVoter(node) && !child.Health[node.ID].Reachable &&
-			!slices.ContainsFunc(confirmed, func(target string) bool { return namesNode(target, node, child.Layout.Nodes) })
-	})
+	child := v.findShard(childID)
+	unconfirmed := child.listUnconfirmedVoters(confirmed)
 	if voterCount := len(child.selectNodes(isVoter)); 2*len(unconfirmed) < voterCount || voterCount == 0 && len(confirmed) > 0 {
 		return nil
 	}
