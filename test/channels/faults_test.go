@@ -76,32 +76,8 @@ func isPaid(reply string) bool {
 func TestEveryDebitIsCreditedOrRefundedOnceThroughFailovers(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, devcluster.Options{ShardCount: shardCount, IsSecure: true})
-	l := &ledger{balances: map[string]int{}, requests: map[string]bool{}}
-	var tags []string
-	for index := range shardCount * accountCountPerShard {
-		tag := h.getTag(index%shardCount, index/shardCount)
-		h.expect(fmt.Sprintf("SETNX %saccount %d", tag, openingBalance), "0", "1")
-		tags, l.balances[tag+"account"] = append(tags, tag), openingBalance
-	}
-	var payers sync.WaitGroup
-	var isStopping atomic.Bool
-	defer payers.Wait()
-	defer isStopping.Store(true)
-	for payer := range 32 {
-		payers.Go(func() {
-			random := rand.New(rand.NewPCG(uint64(payer), 0))
-			for count := 0; !isStopping.Load() && h.ctx.Err() == nil; count++ {
-				l.pay(h, tags, fmt.Sprintf("p%d-%d", payer, count), random)
-			}
-		})
-	}
-	waitForPayments := func() {
-		for target := l.paidCount.Load() + 300; l.paidCount.Load() < target; {
-			if !wakeup.Sleep(h.ctx, 10*time.Millisecond) {
-				t.Fatalf("payments have stopped at paid_count=%d", l.paidCount.Load())
-			}
-		}
-	}
+	l, waitForPayments, stopPayers := startPayers(h)
+	defer stopPayers()
 	partition := func(ids ...string) error { return h.Partition(ids, nil) }
 	for _, fault := range []struct{ inject, undo func(...string) error }{
 		{h.Kill, h.StartProcesses}, {h.PowerLoss, h.StartProcesses}, {h.Pause, h.Resume}, {partition, h.Heal},
@@ -123,16 +99,53 @@ func TestEveryDebitIsCreditedOrRefundedOnceThroughFailovers(t *testing.T) {
 	h.check(h.PowerLoss(devcluster.TargetNodes))
 	h.check(h.StartProcesses(devcluster.TargetNodes))
 	waitForPayments()
-	isStopping.Store(true)
-	payers.Wait()
+	stopPayers()
 
 	for shard := range shardCount {
 		h.waitForChannels(shard, isSettled)
 	}
+	l.checkOutcomes(h)
+}
+
+// startPayers opens the accounts, and pays between them on 32 connections.
+func startPayers(h *harness) (l *ledger, waitForPayments, stopPayers func()) {
+	l = &ledger{balances: map[string]int{}, requests: map[string]bool{}}
+	var tags []string
+	for index := range shardCount * accountCountPerShard {
+		tag := h.getTag(index%shardCount, index/shardCount)
+		h.expect(fmt.Sprintf("SETNX %saccount %d", tag, openingBalance), "0", "1")
+		tags, l.balances[tag+"account"] = append(tags, tag), openingBalance
+	}
+	var payers sync.WaitGroup
+	var isStopping atomic.Bool
+	stopPayers = func() {
+		isStopping.Store(true)
+		payers.Wait()
+	}
+	for payer := range 32 {
+		payers.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(payer), 0))
+			for count := 0; !isStopping.Load() && h.ctx.Err() == nil; count++ {
+				l.pay(h, tags, fmt.Sprintf("p%d-%d", payer, count), random)
+			}
+		})
+	}
+	waitForPayments = func() {
+		for target := l.paidCount.Load() + 300; l.paidCount.Load() < target; {
+			if !wakeup.Sleep(h.ctx, 10*time.Millisecond) {
+				h.Fatalf("payments have stopped at paid_count=%d", l.paidCount.Load())
+			}
+		}
+	}
+	return l, waitForPayments, stopPayers
+}
+
+// checkOutcomes repeats some requests, and compares every balance.
+func (l *ledger) checkOutcomes(h *harness) {
 	checkedCount := 0
 	for request, hasPaid := range l.requests {
 		if reply := h.sendUntilDecided(request); isPaid(reply) != hasPaid {
-			t.Errorf("%s: a retry has reply=%q, expected is_paid=%t", request, reply, hasPaid)
+			h.Errorf("%s: a retry has reply=%q, expected is_paid=%t", request, reply, hasPaid)
 		}
 		if checkedCount++; checkedCount == 500 {
 			break
@@ -140,9 +153,9 @@ func TestEveryDebitIsCreditedOrRefundedOnceThroughFailovers(t *testing.T) {
 	}
 	for account, expected := range l.balances {
 		if balance := h.sendUntilDecided("GET " + account); balance != fmt.Sprint(expected) {
-			t.Errorf("account=%s has balance=%s, expected %d", account, balance, expected)
+			h.Errorf("account=%s has balance=%s, expected %d", account, balance, expected)
 		}
 	}
 	h.check(h.WaitUntilHealthy(h.ctx))
-	t.Logf("request_count=%d\n%s%s", len(l.requests), h.run("verify"), h.run("reconcile"))
+	h.Logf("request_count=%d\n%s%s", len(l.requests), h.run("verify"), h.run("reconcile"))
 }

@@ -132,7 +132,8 @@ func (a *Audit) Finish() (Totals, *Loss, error) {
 		}
 		return Totals{}, nil, fmt.Errorf("%w: they have rejected different entries up to number=%d", ErrDiverged, target.position.Number)
 	}
-	totals := Totals{Debited: a.cut.Later.Sent.Total, Credited: a.cut.Inbound.CreditedTotal, Refunded: a.cut.Later.RefundedTotal}
+	source := &a.cut.Later
+	totals := Totals{Debited: source.Sent.Total - source.MovedTotal, Credited: a.cut.Inbound.CreditedTotal, Refunded: source.RefundedTotal - source.MovedTotal}
 	loss := &a.loss
 	if a.hasOtherEntries {
 		loss = &a.unsettled

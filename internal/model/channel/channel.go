@@ -61,6 +61,8 @@ type Outbound struct {
 	Settled Position `json:"settled"`
 	// RefundedTotal is the part of Settled.Total that was rejected.
 	RefundedTotal uint64 `json:"refunded_total,string"`
+	// MovedTotal is the part of RefundedTotal that another entry has carried on after a split.
+	MovedTotal uint64 `json:"moved_total,string,omitempty"`
 	// Rejections summarizes those up to Settled, and LastRefund is the number of the last one.
 	Rejections uint64 `json:"rejection_hash,string"`
 	LastRefund uint64 `json:"last_refund"`

@@ -16,7 +16,7 @@ import (
 //	channel:       source (2 bytes), destination (2 bytes)
 //	position:      number, hash, total, size
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
-//	               last refund, credit GTID, agreed epoch, journal time, displacement count, last blocked, stop (text)
+//	               last refund, credit GTID, agreed epoch, journal time, displacement count, last blocked, moved total, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
 //	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked, last taken, agreed epoch
 
@@ -60,7 +60,7 @@ func (e *execution) putElement(key, value []byte) {
 
 func (e *execution) putOutbound(head *channel.Outbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Settled), head.RefundedTotal, head.Rejections, head.LastRefund)
-	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal), head.DisplacementCount, head.LastBlocked)
+	value = appendUvarints(appendGTID(value, head.CreditedAt), uint64(head.AgreedEpoch), uint64(head.Journal), head.DisplacementCount, head.LastBlocked, head.MovedTotal)
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixOutbound, head.ID), append(value, head.Stop...))
 }
 
@@ -69,7 +69,7 @@ func decodeOutbound(id channel.ID, encoded []byte) (channel.Outbound, error) {
 	head := channel.Outbound{
 		ID: id, Settled: input.readPosition(), RefundedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRefund: input.readUvarint(),
 		CreditedAt: input.readGTID(), AgreedEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()),
-		DisplacementCount: input.readUvarint(), LastBlocked: input.readUvarint(),
+		DisplacementCount: input.readUvarint(), LastBlocked: input.readUvarint(), MovedTotal: input.readUvarint(),
 	}
 	head.Stop = channel.Stop(input.remaining)
 	return head, input.err

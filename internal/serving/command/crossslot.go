@@ -80,6 +80,9 @@ func (e *execution) writeDuplicate(call *Call, key paymentKeyState) (err error) 
 		e.writePaymentReply("duplicate", key.paidAt)
 		return nil
 	}
+	if key.isPending && (e.isInMulti || call.wrapper != nil) {
+		return &ChannelError{IsPending: true}
+	}
 	ticket := e.newTicket(key.route, key.paidAt)
 	if ticket.isDuplicate, ticket.IsDecided = true, !key.isPending; key.route.number == 0 {
 		ticket.Outcome.CreditToken = gtid.Token{Shard: e.primary.findWriter(key.paidAt), GTID: ticket.token.GTID}

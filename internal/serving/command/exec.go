@@ -20,6 +20,7 @@ type commandFailure struct {
 // other, a command's error undoes nothing, as in Valkey.
 func runExec(e *execution, exec *Call) error {
 	isRecording := e.precomputation.isRecording()
+	e.isInMulti = true
 	for _, watch := range exec.watches {
 		if !isRecording && !e.primary.watches.isUnmodified(watch) {
 			e.reply.WriteNullArray()

@@ -46,6 +46,7 @@ type execution struct {
 	tailBuffer, rootsBuffer []byte
 
 	hasWritten   bool
+	isInMulti    bool
 	isRestricted bool // See Call.RestrictToPayments.
 	hasRequestID bool // Of the running command, or of its ATOMIC.
 	// hasOversizedReply says that an IDEMPOTENT has rolled back the transaction, because its reply cannot be stored.
@@ -65,7 +66,7 @@ type execution struct {
 func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.reader, e.reply, e.earlyTokens = reader, reply, e.earlyTokens[:0]
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
-	e.remainingMatchSteps, e.hasOversizedReply = maxMatchStepCount, false
+	e.remainingMatchSteps, e.hasOversizedReply, e.isInMulti = maxMatchStepCount, false, false
 	e.entries, e.savedEnds, e.hasTicket = e.entries[:0], e.savedEnds[:0], false
 	if e.lastBlocked = (paymentRoute{}); reply != nil {
 		e.replyOffset = len(reply.Buffer)

@@ -38,9 +38,14 @@ type ChannelError struct {
 	// Stop is empty if the channel is only full.
 	Stop         channel.Stop
 	BacklogCount uint64
+	// IsPending replaces the other fields. A request that would take the payment for paid has found it pending.
+	IsPending bool
 }
 
 func (e *ChannelError) Error() string {
+	if e.IsPending {
+		return "an ATOMIC has debited this payment_key and may still be refunded, so MULTI, WITHGTID and IDEMPOTENT cannot use it yet"
+	}
 	switch e.Stop {
 	case "":
 		return fmt.Sprintf("payment_count=%d payments already wait for shard=%d, which is the most that shard=%d keeps", e.BacklogCount, e.ID.Destination, e.ID.Source)

@@ -140,7 +140,7 @@ func (e *execution) getPayeeChannel(slot int) (end *outboundEnd, refusal *Channe
 		return nil, nil, err
 	}
 	if end.Stop != "" {
-		return end, &ChannelError{end.ID, end.Stop, end.Sent.Number - end.Settled.Number}, nil
+		return end, &ChannelError{ID: end.ID, Stop: end.Stop}, nil
 	}
 	if splits := e.primary.getSplits(); splits.isChild(end.Destination) && !end.hasAgreedAncestors {
 		for _, owner := range splits.slots.ListOwners(slot) {

@@ -184,7 +184,9 @@ func (e *execution) settleEntry(head *channel.Outbound, entry *channel.Entry, re
 	if rejection.Reason != 0 {
 		returnedAmount = entry.GetMovedAmount()
 	}
-	head.RefundedTotal += returnedAmount
+	if head.RefundedTotal += returnedAmount; rejection.Reason == channel.ReasonMoved {
+		head.MovedTotal += returnedAmount
+	}
 	isDropped, err := e.dropIfNotOwn(route, entry, result)
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/command/commandtest"
 )
 
 func TestRepliesDoNotDependOnTheShardOfThePayee(t *testing.T) {
@@ -302,4 +304,19 @@ func TestAtomicOfPendingPaymentsOfSeparateRequestsConflicts(t *testing.T) {
 	c.run(5 * time.Second)
 	c.expect(formatAtomic("both", legs...), "-CONFLICT ...")
 	c.expectBalances(99, 100, 100, 101)
+}
+
+func TestMultiDoesNotTakeAPendingLegForPaid(t *testing.T) {
+	c := newCluster(t)
+	c.expect("SET {0}b 0", "+OK")
+	c.isLost = dropTo(1)
+	c.expect(formatAtomic("legs", "TRANSFER {0}local {0}a {0}b 1", "TRANSFER {0}remote {0}a {1}unknown 2"), "*3 pending @0 *0")
+	connection, err := &commandtest.Connection{Store: c.shards[0].store}, error(nil)
+	for _, request := range []string{"MULTI", "SET {0}invoice paid", "TRANSFER {0}local {0}a {0}b 1", "EXEC"} {
+		_, err = connection.Execute(strings.Fields(tags.Replace(request))...)
+	}
+	if !errors.As(err, new(*command.ChannelError)) {
+		t.Fatalf("EXEC has error=%v, expected a ChannelError", err)
+	}
+	c.expect("EXISTS {0}invoice", ":0")
 }

@@ -17,9 +17,9 @@ type cluster struct {
 	*environment
 	shards []*simulation
 	// slots is replaced when a slot changes its owner.
-	slots             *hashslot.Map
-	requiresTimedKeys bool
-	maxBacklogSize    int
+	slots, initialSlots *hashslot.Map
+	requiresTimedKeys   bool
+	maxBacklogSize      int
 
 	// minClockOffset and maxClockOffset are the extremes of any node so far.
 	minClockOffset, maxClockOffset time.Duration
@@ -28,11 +28,15 @@ type cluster struct {
 	routes         map[*node]*cachedRoutes
 	// lastHeardAt holds when a shard last got a message from each history of another.
 	lastHeardAt map[listener]time.Duration
+	// firstReceiptAt holds when a source first got a receipt from each epoch of a destination, once the links had healed.
+	firstReceiptAt map[listener]time.Duration
 
 	// splits lists those that have started.
 	splits []*splitter
-	links  shardLinks
-	payers payers
+	// onForkRequest, unless nil, is called whenever a controller calls the source of a split.
+	onForkRequest func()
+	links         shardLinks
+	payers        payers
 	// scripts holds the coroutine of each shard's faults and checks that has not ended.
 	scripts []*script
 }
@@ -108,8 +112,8 @@ func newCluster(e *environment) *cluster {
 	time.Sleep(time.Until(startTime))
 	e.advanceClock = time.Sleep
 	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3), maxBacklogSize: drawElement(e.random, 0, 0, 0, 500)}
-	c.routes, c.lastHeardAt = map[*node]*cachedRoutes{}, map[listener]time.Duration{}
-	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c, atomicShare: 0.25}
+	c.routes, c.lastHeardAt, c.firstReceiptAt = map[*node]*cachedRoutes{}, map[listener]time.Duration{}, map[listener]time.Duration{}
+	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c, atomicShare: 0.25, tagCount: 2, hasFullAccounts: true}
 	return c
 }
 
@@ -133,6 +137,7 @@ func (c *cluster) addShardWithController(config config) *simulation {
 // run gives each shard an even share of the slots, starts them, calls script, and returns the first violation.
 func (c *cluster) run(script func()) error {
 	c.slots = hashslot.NewEvenMap(len(c.shards))
+	c.initialSlots = c.slots
 	defer func() {
 		for _, running := range c.scripts {
 			running.stop()

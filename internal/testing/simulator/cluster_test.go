@@ -33,7 +33,7 @@ func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, erro
 			t.Errorf("no seed reached %s", name)
 		}
 	}
-	if count := totals["blocked_cluster"] + totals["source_with_two_histories"] + totals["unmarked_rollback"] + totals["expired_journal"]; count > totals["seeds"]/5 {
+	if count := totals["blocked_cluster"] + totals["source_with_two_histories"] + totals["unmarked_rollback"] + totals["expired_journal"] + totals["gap_before_fork"]; count > totals["seeds"]/5 {
 		t.Errorf("count=%d of seed_count=%d were blocked or ended early, expected at most a fifth", count, totals["seeds"])
 	}
 }
@@ -61,4 +61,10 @@ func TestRetentionLossSeeds(t *testing.T) {
 func TestClusterSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	requireExactReplays(t, addBubble(t, RunCluster), (*scenarioSeedCount+2)/3)
+}
+
+func TestSplitPaymentSeeds(t *testing.T) {
+	t.Parallel()
+	runClusterSeeds(t, RunSplitPayments, "leg_across_fork_of_payer", "leg_across_fork_of_payee", "started_split_of_child", "refunded_leg", "checked_cut",
+		"repaired_lost_debit", "repaired_lost_credit")
 }

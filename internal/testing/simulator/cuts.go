@@ -79,13 +79,21 @@ func (l *ledger) checkCutsBy(check string, getTime func(*simulation, frame.Frame
 		time       time.Duration
 	}
 	var steps []step
+	reachedAt := map[gtid.Position]time.Duration{}
 	for shardIndex, s := range l.shards {
-		reached := -time.Hour
+		reached, first := -time.Hour, len(steps)
 		for _, position := range s.checker.history {
-			if f := s.clusterShard.frames[position].Frame; f != nil {
-				reached = max(reached, getTime(s, f))
-				steps = append(steps, step{shardIndex, position, reached})
+			f := s.clusterShard.frames[position].Frame
+			if f == nil || !s.hasSlots() {
+				continue
 			}
+			// A child joins the cuts with the last frame that it inherits.
+			if sourceTime, isShared := reachedAt[position]; !s.isInherited(position) {
+				reached = max(reached, getTime(s, f))
+			} else if steps = steps[:first]; isShared {
+				reached = sourceTime
+			}
+			steps, reachedAt[position] = append(steps, step{shardIndex, position, reached}), reached
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.time, b.time) })
@@ -106,13 +114,15 @@ func (l *ledger) checkCutsBy(check string, getTime func(*simulation, frame.Frame
 type shardState struct {
 	position gtid.Position
 	channels channel.State
-	// surplus is the sum of the balances, less that of the accounts' opening balances.
-	surplus uint64
+	// surpluses holds each account's balance, less its opening balance. It is nil for a shard that is not in the cut.
+	surpluses map[*account]uint64
 }
 
 func (l *ledger) readLastCut() (cut []shardState) {
 	for shardIndex, s := range l.shards {
-		cut = append(cut, l.readShardState(shardIndex, s.checker.getLastCommitted()))
+		if cut = append(cut, shardState{}); s.hasSlots() {
+			cut[shardIndex] = l.readShardState(shardIndex, s.checker.getLastCommitted())
+		}
 	}
 	return cut
 }
@@ -127,12 +137,12 @@ func (s *simulation) readChannelsAt(position gtid.Position) channel.State {
 
 func (l *ledger) readShardState(shardIndex int, position gtid.Position) shardState {
 	contents := l.shards[shardIndex].findDatabase(position)
-	state := shardState{position: position, channels: l.shards[shardIndex].readChannelsAt(position)}
+	state := shardState{position: position, channels: l.shards[shardIndex].readChannelsAt(position), surpluses: map[*account]uint64{}}
 	for _, a := range l.payers.accounts {
 		if stored, exists := contents.keys.Get(a.key); exists {
 			value, _ := strconv.ParseInt(stored.value[1:], 10, 64) // readBalance has checked it.
-			if state.surplus += uint64(value); l.balances[a][0].value == a.openingBalance {
-				state.surplus -= uint64(a.openingBalance)
+			if state.surpluses[a] = uint64(value); l.balances[a][0].value == a.openingBalance {
+				state.surpluses[a] -= uint64(a.openingBalance)
 			}
 		}
 	}
@@ -142,8 +152,17 @@ func (l *ledger) readShardState(shardIndex int, position gtid.Position) shardSta
 // checkCut checks that the ends of each channel agree, and that they account for exactly the money that no balance has.
 func (l *ledger) checkCut(check string, cut []shardState) {
 	var excess uint64
+	for _, a := range l.payers.accounts {
+		var surplus uint64
+		for _, owner := range l.listOwners(a.key) {
+			if cut[owner].surpluses != nil {
+				surplus = cut[owner].surpluses[a]
+			}
+		}
+		excess += surplus
+	}
 	for source, state := range cut {
-		excess += state.surplus + state.channels.HeldTotal
+		excess += state.channels.HeldTotal
 		for destination := range cut {
 			id := channel.ID{Source: source, Destination: destination}
 			outbound, inbound := state.channels.FindOutbound(id), cut[destination].channels.FindInbound(id)

@@ -148,6 +148,7 @@ func (t *term) receiveReceipt(receipt channel.Receipt) {
 	}
 	if receipt.Refusal == "" {
 		t.recordMessage(receipt.Destination, receipt.CreditedAt.Epoch)
+		t.recordReceipt(receipt)
 	}
 	// A stream that breaks and opens again has the same effect.
 	if t.dispatcher.HandleReceipt(receipt); t.drawChance(t.clusterShard.cluster.links.lossProbability) {
@@ -160,4 +161,11 @@ func formatHeads(heads []channel.Outbound) (text string) {
 		text += fmt.Sprintf("; %s sent=%d settled=%d stop=%q", head.ID, head.Sent.Number, head.Settled.Number, head.Stop)
 	}
 	return text
+}
+
+func (t *term) recordReceipt(receipt channel.Receipt) {
+	c, heard := t.clusterShard.cluster, listener{receipt.Source, receipt.Destination, receipt.CreditedAt.Epoch}
+	if c.links.isHealed && t.progress.LeaderEpoch == t.epoch && c.firstReceiptAt[heard] == 0 {
+		c.firstReceiptAt[heard] = t.now
+	}
 }

@@ -26,6 +26,8 @@ type ledger struct {
 	records [][]record
 	// hasLostWrites says, by shard, whether a forced failover has removed a committed transaction.
 	hasLostWrites []bool
+	// forkSequences holds, by child, the sequence of its fork in the history of its source.
+	forkSequences map[int]gtid.Sequence
 }
 
 // legMovements holds the transactions that have changed a balance by one leg's amount.
@@ -53,15 +55,19 @@ type record struct {
 // readLedger reads the present history of every shard.
 func (c *cluster) readLedger() *ledger {
 	l := &ledger{cluster: c, movements: make([]legMovements, len(c.payers.legs)), balances: map[*account][]balance{}, records: make([][]record, len(c.shards))}
+	l.forkSequences = map[int]gtid.Sequence{}
+	for _, sp := range c.splits {
+		l.forkSequences[sp.request.Child] = sp.findForkSequence()
+	}
 	accounts := map[string]*account{}
 	for _, a := range c.payers.accounts {
 		accounts[a.key] = a
 	}
 	for shardIndex, s := range c.shards {
-		l.hasLostWrites = append(l.hasLostWrites, s.hasLostWrites())
+		l.hasLostWrites = append(l.hasLostWrites, s.hasSlots() && s.hasLostWrites())
 		for _, position := range s.checker.history {
 			f := s.clusterShard.frames[position]
-			if f.Frame == nil || f.Kind() != frame.KindTransactions {
+			if f.Frame == nil || f.Kind() != frame.KindTransactions || s.isInherited(position) {
 				continue
 			}
 			current := transaction{shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.findCommitTime(position)}
@@ -105,6 +111,9 @@ func (l *ledger) readBalance(current transaction, written *account, write writes
 	if err != nil || write.Kind != writeset.Put || write.Value[0] != stringPrefix {
 		l.failf("ledger", "gtid=%s has a write of kind=%s with value=%q for account=%s", current.id, write.Kind, write.Value, written.key)
 	}
+	if !l.isOwner(current, written.key) {
+		l.failf("ownership", "transaction=%s writes account=%s, which its shard does not own", current, written.key)
+	}
 	earlier := l.balances[written]
 	l.balances[written] = append(earlier, balance{current, value})
 	change := value
@@ -113,7 +122,7 @@ func (l *ledger) readBalance(current transaction, written *account, write writes
 		change -= earlier[len(earlier)-1].value
 	case value == written.openingBalance:
 		return
-	case !l.hasLostWrites[current.shardIndex]: // Otherwise a repair may open an account again.
+	case !l.hasOwnerLostWrites(written.key): // Otherwise a repair may open an account again.
 		l.failf("conservation", "gtid=%s creates account=%s with balance=%d, expected %d", current.id, written.key, value, written.openingBalance)
 	}
 	index := max(change, -change) - firstAmount
@@ -141,7 +150,7 @@ func (l *ledger) getMovements(moved *leg) legMovements { return l.movements[move
 // isAffectedByLoss reports whether a shard of p has lost committed writes.
 func (l *ledger) isAffectedByLoss(p *payment) bool {
 	return slices.ContainsFunc(p.legs, func(moved *leg) bool {
-		return l.hasLostWrites[l.slots.GetKeyOwner(moved.from.key)] || l.hasLostWrites[l.slots.GetKeyOwner(moved.to.key)]
+		return l.hasOwnerLostWrites(moved.from.key) || l.hasOwnerLostWrites(moved.to.key)
 	})
 }
 

@@ -31,6 +31,10 @@ type payers struct {
 	// legs is indexed by the amount minus firstAmount.
 	legs      []*leg
 	isStopped bool
+	// tagCount is the number of hash tags in each of the first shards.
+	tagCount int
+	// hasFullAccounts gives each tag an account near overflow.
+	hasFullAccounts bool
 	// atomicShare is the probability that a request is an ATOMIC.
 	atomicShare float64
 	// retention is 0 if no payment expires.
@@ -77,8 +81,8 @@ func (r reply) isFinal() bool {
 }
 
 func (p *payers) start() {
-	for tagCount, number := 0, 0; tagCount < 2*len(p.shards); number++ {
-		if tag := fmt.Sprintf("{%d}", number); p.slots.GetKeyOwner(tag) == tagCount/2 {
+	for tagCount, number := 0, 0; tagCount < p.tagCount*len(p.shards); number++ {
+		if tag := fmt.Sprintf("{%d}", number); p.slots.GetKeyOwner(tag) == tagCount/p.tagCount {
 			p.addAccounts(tag)
 			tagCount++
 		}
@@ -107,7 +111,9 @@ func (p *payers) addAccounts(tag string) {
 	}
 	addAccount("rich", 1000*firstAmount, true, 0)
 	addAccount("poor", 3*firstAmount, true, 0)
-	addAccount("full", math.MaxInt64-p.random.Int64N(2*firstAmount), true, 0)
+	if p.hasFullAccounts {
+		addAccount("full", math.MaxInt64-p.random.Int64N(2*firstAmount), true, 0)
+	}
 	addAccount("late", 0, false, p.drawDuration(0, 2*paymentDuration))
 }
 

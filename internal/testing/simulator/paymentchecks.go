@@ -24,6 +24,10 @@ func (c *cluster) checkPayments() {
 	c.payers.isStopped = true
 	// The last retries, and the duplicates of messages, are still on their way.
 	c.runFor(maxMessageDelay)
+	if slices.ContainsFunc(c.splits, (*splitter).hasGap) {
+		c.statistics["gap_before_fork"]++
+		return
+	}
 	if c.readLedger().checkHistory(math.MaxInt64); !c.waitForWrites() {
 		c.statistics["blocked_cluster"]++
 		return
@@ -53,13 +57,14 @@ func (c *cluster) checkPayments() {
 	l.checkHistory(settledAt)
 	l.checkCut("conservation", l.readLastCut())
 	l.countOutcomes()
+	l.countSplitLegs()
 }
 
 // waitForWrites reports whether every shard accepts writes. The checks of each shard have shown why one need not.
 func (c *cluster) waitForWrites() bool {
 	startedAt := c.now
 	return c.runUntil(resumeTimeout, func() bool {
-		return !slices.ContainsFunc(c.shards, func(s *simulation) bool { return s.clients.lastWriteSentAt <= startedAt })
+		return !slices.ContainsFunc(c.shards, func(s *simulation) bool { return s.hasSlots() && s.clients.lastWriteSentAt <= startedAt })
 	})
 }
 
@@ -100,7 +105,7 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 	l.checkFrameTimes()
 	l.checkCuts()
 	for _, a := range l.payers.accounts {
-		if !l.hasLostWrites[l.slots.GetKeyOwner(a.key)] && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < 0 }) {
+		if !l.hasOwnerLostWrites(a.key) && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < 0 }) {
 			l.failf("overdraft", "account=%s has had a negative balance", a.key)
 		}
 	}
@@ -172,11 +177,14 @@ func (l *ledger) isRejected(p *payment, rejected *leg, debit, refund transaction
 	couldRefuse := func(t transaction) bool {
 		return len(balances) == 0 || balances[0].id.Sequence > t.id.Sequence || l.wouldOverflow(rejected.to, amount, t.committedAt, t.committedAt)
 	}
-	if l.slots.GetKeyOwner(rejected.to.key) == debit.shardIndex {
+	if l.isOwner(debit, rejected.to.key) {
 		return len(p.legs) > 1 && couldRefuse(debit)
 	}
-	return slices.ContainsFunc(l.records[l.slots.GetKeyOwner(rejected.to.key)], func(r record) bool {
-		return debit.precedes(r.transaction) && r.precedes(refund) && bytes.Contains(r.value, []byte(rejected.key)) && couldRefuse(r.transaction)
+	return slices.ContainsFunc(l.listOwners(rejected.to.key), func(owner int) bool {
+		return slices.ContainsFunc(l.records[owner], func(r record) bool {
+			return debit.precedes(r.transaction) && r.precedes(refund) && bytes.Contains(r.value, []byte(rejected.key)) &&
+				l.isOwner(r.transaction, rejected.to.key) && couldRefuse(r.transaction)
+		})
 	})
 }
 
@@ -193,10 +201,10 @@ func (l *ledger) checkReply(p *payment, r reply) {
 		switch words[0] {
 		case "ok", "duplicate":
 			hasCreditToken := !p.isAtomic || words[0] == "ok"
-			isCredited := hasCommitted(m.credits) && (!hasCreditToken || isCovered(m.credits[0], words[1:]))
-			isTrue = hasCommitted(m.debits) && isCovered(m.debits[0], words[1:2]) && len(m.refunds) == 0 && (isCredited || isBlocked)
+			isCredited := hasCommitted(m.credits) && (!hasCreditToken || l.isCovered(m.credits[0], words[1:]))
+			isTrue = hasCommitted(m.debits) && l.isCovered(m.debits[0], words[1:2]) && len(m.refunds) == 0 && (isCredited || isBlocked && !l.couldKnowOfBlock(moved, r.sentAt))
 		case "pending":
-			isTrue = hasCommitted(m.debits) && isCovered(m.debits[0], words[1:2])
+			isTrue = hasCommitted(m.debits) && l.isCovered(m.debits[0], words[1:2])
 		case "-INSUFFICIENT", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED":
 			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds) || isBlocked) || strings.Contains(r.text, "EXPIRED")
 		case "-EXPIRED", "-FAILURE", "-UNCERTAIN":
@@ -210,11 +218,24 @@ func (l *ledger) checkReply(p *payment, r reply) {
 	}
 }
 
+// couldKnowOfBlock reports whether the payer's shard has sent the leg itself, and before sentAt has had a receipt from the present history of the payee's.
+func (l *ledger) couldKnowOfBlock(moved *leg, sentAt time.Duration) bool {
+	source := l.slots.GetKeyOwner(moved.from.key)
+	return l.getMovements(moved).debits[0].shardIndex == source && !slices.ContainsFunc(l.listOwners(moved.to.key), func(destination int) bool {
+		for heard, heardAt := range l.firstReceiptAt {
+			if heard.shardIndex == source && heard.senderIndex == destination && heard.senderEpoch >= l.shards[destination].checker.firstEpoch && heardAt+settlementLag < sentAt {
+				return false
+			}
+		}
+		return destination != source
+	})
+}
+
 // isCovered reports whether a read after one of tokens would see t.
-func isCovered(t transaction, tokens []string) bool {
+func (l *ledger) isCovered(t transaction, tokens []string) bool {
 	return slices.ContainsFunc(tokens, func(text string) bool {
 		token, err := gtid.ParseToken(text)
-		return err == nil && token.Shard == t.shardIndex && token.Compare(t.id) >= 0
+		return err == nil && l.shards[token.Shard].checker.contains(t.frame.Position()) && token.Compare(t.id) >= 0
 	})
 }
 

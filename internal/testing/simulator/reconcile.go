@@ -41,7 +41,7 @@ func (c *cluster) reconcileAfterFaults() bool {
 func (c *cluster) reconcileChannels(shouldRepair bool) (lossCount int, err error) {
 	for source := range c.shards {
 		for destination := range c.shards {
-			if source == destination {
+			if source == destination || !c.shards[source].hasSlots() || !c.shards[destination].hasSlots() {
 				continue
 			}
 			id := channel.ID{Source: source, Destination: destination}

@@ -12,7 +12,6 @@ import (
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
@@ -96,8 +95,6 @@ func (p *process) startServer() {
 	p.server, s.stepper = s, s.executor.NewStepper()
 	s.schedule(s.drawDuration(0, clockSyncInterval), s.synchronizeClock)
 }
-
-func (s *server) getSlots() *hashslot.Map { return s.clusterShard.cluster.slots }
 
 func (s *server) checkSpace() error {
 	if s.now < s.clusterShard.lowSpaceUntil {

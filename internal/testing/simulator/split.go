@@ -246,7 +246,9 @@ func (sp *splitter) runStep() {
 // callSource sends the request to the primary of view. It may arrive late or twice, and its controller may be gone before the result.
 func (sp *splitter) callSource(view planner.SplitView, call func(*protocol.Replica, split.Split) (*split.Result, error)) {
 	primary := sp.source.findNode(view.Source.Record.Primary)
-	sp.calledAt = sp.now
+	if sp.calledAt = sp.now; sp.onForkRequest != nil {
+		sp.onForkRequest()
+	}
 	sp.observeStep()
 	sp.links.transmit(clientSide, sp.request.Source, func() {
 		p, deadline := primary.getRunningProcess(), sp.now+splitCallTimeout

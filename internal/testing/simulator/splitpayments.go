@@ -1,0 +1,116 @@
+package simulator
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
+)
+
+// RunSplitPayments is RunSplits with the payments and checks of RunCluster. A burst of requests meets each fork.
+func RunSplitPayments(seed uint64, trace io.Writer) (Statistics, error) {
+	c := newCluster(newEnvironment(newRandom(seed), trace))
+	c.payers.tagCount, c.payers.atomicShare, c.links.addedLatency = 4, 0.5, drawMilliseconds(c.random, 5, 20, 60)
+	// A blocked amount, which is likely beside such accounts, prevents a split.
+	c.payers.hasFullAccounts = c.drawChance(0.3)
+	c.payers.retention, c.payers.keepsJournals = drawMilliseconds(c.random, 0, 0, 0, 5000), true
+	remainingLossCount := drawElement(c.random, 0, 1, 2)
+	c.onForkRequest = func() {
+		if remainingLossCount > 0 && c.links.lossProbability+c.links.delayProbability > 0 {
+			remainingLossCount--
+			c.startScript(c.loseWritesAtFork)
+		}
+		for range min(20, 2*maxPaymentCount-len(c.payers.payments)) {
+			c.schedule(c.drawDuration(0, c.links.addedLatency), func() { c.payers.sendPayment(c.payers.drawPayment(), retryCount) })
+		}
+	}
+	err := c.runSplits(func() {
+		c.payers.start()
+		if c.drawChance(0.5) {
+			c.startScript(func() { c.reconcileDuringFaults(true) })
+		}
+	}, c.checkPayments)
+	return c.statistics, err
+}
+
+// loseWritesAtFork is a script in which some shard loses the writes that follow a fork, or that surround it.
+func (c *cluster) loseWritesAtFork() {
+	c.runFor(c.drawDuration(0, 4*c.links.addedLatency))
+	if primary := drawElement(c.random, c.shards...).findPrimary(); primary != nil && primary.hasSlots() {
+		primary.loseLeadingVoters()
+	}
+}
+
+// hasSlots is false for the child of a split that has not forked.
+func (s *simulation) hasSlots() bool {
+	return s.clusterShard.creation == nil || s.clusterShard.creation.oracle.hasMovedSlots()
+}
+
+// isInherited reports whether an ancestor of the shard has built the frame at position.
+func (s *simulation) isInherited(position gtid.Position) bool {
+	sp := s.clusterShard.creation
+	return sp != nil && position.Epoch.Generation() < sp.request.ChildEpoch.Generation()
+}
+
+// findForkSequence returns the sequence of the first frame in the source's present history that names the split.
+func (sp *splitter) findForkSequence() gtid.Sequence {
+	checker := &sp.source.checker
+	index := slices.IndexFunc(checker.history, func(position gtid.Position) bool {
+		return strings.Contains(checker.configurations[position], `"`+sp.request.ID+`"`)
+	})
+	if index < 0 {
+		return gtid.Sequence(len(checker.history))
+	}
+	return gtid.Sequence(index)
+}
+
+// hasGap reports whether a forced failover has left one side of a fork without a transaction from before it that the other side has.
+func (sp *splitter) hasGap() bool {
+	listTransactions := func(history []gtid.Position) []gtid.Position {
+		return slices.DeleteFunc(slices.Clone(history), func(position gtid.Position) bool {
+			f := sp.source.clusterShard.frames[position].Frame
+			return f == nil || f.Kind() != frame.KindTransactions
+		})
+	}
+	inherited := slices.DeleteFunc(listTransactions(sp.child.checker.history), func(position gtid.Position) bool { return !sp.child.isInherited(position) })
+	return sp.oracle.hasMovedSlots() && !slices.Equal(inherited, listTransactions(sp.source.checker.history[:sp.findForkSequence()]))
+}
+
+// isOwner reports whether the shard of t has owned key at that transaction.
+func (l *ledger) isOwner(t transaction, key string) bool {
+	owners := l.slots.ListOwners(hashslot.Compute([]byte(key)))
+	index := slices.Index(owners, t.shardIndex)
+	return index >= 0 && (index == len(owners)-1 || t.id.Sequence < l.forkSequences[owners[index+1]])
+}
+
+// listOwners returns the shards that have owned key.
+func (l *ledger) listOwners(key string) []int {
+	return l.slots.ListOwners(hashslot.Compute([]byte(key)))
+}
+
+// hasOwnerLostWrites reports whether some owner of key has lost committed writes.
+func (l *ledger) hasOwnerLostWrites(key string) bool {
+	return slices.ContainsFunc(l.listOwners(key), func(shardIndex int) bool { return l.hasLostWrites[shardIndex] })
+}
+
+// countSplitLegs counts the legs that were in transit at the fork of their payer or payee.
+func (l *ledger) countSplitLegs() {
+	for _, moved := range l.payers.legs {
+		m := l.getMovements(moved)
+		for _, effect := range slices.Concat(m.credits, m.refunds) {
+			for name, key := range map[string]string{"payer": moved.from.key, "payee": moved.to.key} {
+				if slices.ContainsFunc(l.listOwners(key)[1:], func(child int) bool {
+					return isWithin(l.shards[child].clusterShard.creation.oracle.forkedAt, m.debits[0].committedAt, effect.committedAt)
+				}) {
+					l.statistics["leg_across_fork_of_"+name]++
+				}
+			}
+		}
+	}
+}
+
+func isWithin(instant, start, end time.Duration) bool { return instant >= start && instant <= end }

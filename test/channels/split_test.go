@@ -1,0 +1,69 @@
+//go:build faults
+
+package channels
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/hashslot"
+)
+
+// splitTag gives the slot of tag to the new shard child.
+func (h *harness) splitTag(tag string, child int) {
+	h.Helper()
+	slot := hashslot.Compute([]byte(tag))
+	h.run(fmt.Sprintf("split-shard %d --slots %d", h.slots.GetOwner(slot), slot))
+	h.slots = h.slots.Assign(child, hashslot.Ranges{{First: slot, Last: slot}})
+}
+
+func TestEveryDebitIsCreditedOrRefundedOnceThroughSplits(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{ShardCount: shardCount, SpareHostCount: 2, IsSecure: true})
+	tags := []string{h.getTag(0, 0), h.getTag(1, 0), h.getTag(0, 1)}
+	l, waitForPayments, stopPayers := startPayers(h)
+	defer stopPayers()
+	waitForPayments()
+	h.splitTag(tags[0], shardCount)
+	waitForPayments()
+
+	// A failover of the first child precedes a split of one of its destinations.
+	primary := h.getPrimary(shardCount)
+	h.check(h.Kill(primary))
+	h.splitTag(tags[1], shardCount+1)
+	waitForPayments()
+	h.check(h.StartProcesses(primary))
+	h.check(h.WaitUntilHealthy(h.ctx))
+
+	// The payer of a pending payment moves while its payee's shard is down.
+	payee := h.getTag(2, 0) + "payee"
+	h.expect("SETNX "+payee+" 0", "0", "1")
+	h.expect("SETNX "+tags[2]+"payer 10", "0", "1")
+	paid, refunded := fmt.Sprintf("TRANSFER %[1]spaid %[1]spayer %s 1", tags[2], payee), fmt.Sprintf("TRANSFER %[1]srefunded %[1]spayer %s2 2", tags[2], payee)
+	h.check(h.Kill(h.listVoters(2)...))
+	h.waitForReply(paid, "[pending")
+	h.waitForReply(refunded, "[pending")
+	h.splitTag(tags[2], shardCount+2)
+	h.check(h.StartProcesses(h.listVoters(2)...))
+	h.expect(paid, "[duplicate")
+	h.expect(refunded, "-NOACCOUNT")
+	l.mutex.Lock()
+	l.balances[tags[2]+"payer"], l.balances[payee] = 9, 1
+	l.mutex.Unlock()
+	waitForPayments()
+	stopPayers()
+
+	var heldTotal uint64
+	for _, shard := range h.slots.ListShards() {
+		heldTotal += h.waitForChannels(shard, func(state channel.State) bool {
+			state.HeldTotal = 0
+			return isSettled(state)
+		}).HeldTotal
+	}
+	if heldTotal != 0 {
+		t.Errorf("the shards hold total=%d, expected 0", int64(heldTotal))
+	}
+	l.checkOutcomes(h)
+}
