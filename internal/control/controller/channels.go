@@ -66,7 +66,7 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 		}
 	}
 	result.outbound, result.held = states[2].FindOutbound(id), states[2].Held
-	cut := reconcile.Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: result.outbound}
+	cut := reconcile.NewCut(id, states)
 	audit := reconcile.NewAudit(id, cut)
 	result.awaitsReceipt = cut.AwaitsReceipt()
 	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {

@@ -53,7 +53,7 @@ func (t *task) reconcileShard(ctx context.Context) error {
 	var failures []error
 	for index, destination := range destinations {
 		id, audit, err := channel.ID{Source: t.step.Shard, Destination: destination}, &audits[index], errs[index]
-		if loss := findLoss(report.Losses, destination); err == nil && t.request.Repair && (loss != nil || audit.outbound.Stop == channel.StopFenced) {
+		if loss := findLoss(report.Losses, destination); err == nil && t.request.Repair && (loss != nil || audit.outbound.Stop == channel.StopFenced || audit.awaitsReceipt) {
 			err = t.repairChannel(ctx, id, audit, cmp.Or(loss, new(adminapi.ChannelLoss)))
 		}
 		if err == nil {
@@ -144,9 +144,31 @@ func (t *task) sendRepair(ctx context.Context, request nodeapi.RepairRequest) (n
 	if request.Half == reconcile.HalfCredit {
 		shard = request.Destination
 	}
-	return callPrimary(ctx, t.controller, shard, func(ctx context.Context, address string) (nodeapi.RepairResult, error) {
-		return t.nodes.RepairChannel(ctx, address, request)
-	})
+	var total nodeapi.RepairResult
+	send := func(shard int) error {
+		result, err := callPrimary(ctx, t.controller, shard, func(ctx context.Context, address string) (nodeapi.RepairResult, error) {
+			return t.nodes.RepairChannel(ctx, address, request)
+		})
+		total = nodeapi.RepairResult{Overdrafts: append(total.Overdrafts, result.Overdrafts...), Unrecorded: append(total.Unrecorded, result.Unrecorded...), NeedsHeirs: result.NeedsHeirs}
+		return err
+	}
+	if err := send(shard); err != nil || !total.NeedsHeirs {
+		return total, err
+	}
+	shards, err := t.fleet.readAll(ctx)
+	sources := map[int]int{}
+	for id, stored := range shards {
+		if stored.Layout.Split != nil {
+			sources[id] = stored.Layout.Split.Source
+		}
+	}
+	request.AreHeirsRepaired = true
+	for _, next := range reconcile.ListRepairOrder(shard, sources) {
+		if err == nil {
+			err = send(next)
+		}
+	}
+	return total, err
 }
 
 func describeReconciled(steps []adminapi.Step) string {

@@ -5,8 +5,10 @@ package reconcile
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // ErrDiverged means that the ends hold different entries or outcomes under one number, so that neither can repair the other.
@@ -18,10 +20,23 @@ type Cut struct {
 	Earlier channel.Outbound
 	Inbound channel.Inbound
 	Later   channel.Outbound
+	// ReplayedAt is zero unless the source gives credit tokens for an inherited channel too, which any replay may have repaired.
+	ReplayedAt gtid.GTID
+}
+
+// NewCut takes the states of the source, the destination and again the source of the channel id.
+func NewCut(id channel.ID, states [3]channel.State) Cut {
+	cut := Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: states[2].FindOutbound(id)}
+	if slices.Contains(states[2].InheritedDestinations, id.Destination) {
+		cut.ReplayedAt = states[1].ReplayedAt
+	}
+	return cut
 }
 
 // AwaitsReceipt reports whether the source has had no receipt since a replay, so that its credit tokens may be of the lost history.
-func (c *Cut) AwaitsReceipt() bool { return c.Later.CreditedAt.Epoch < c.Inbound.ReplayEpoch }
+func (c *Cut) AwaitsReceipt() bool {
+	return c.Later.CreditedAt.Epoch < c.Inbound.ReplayEpoch || c.Later.CreditedAt.Compare(c.ReplayedAt) < 0
+}
 
 // Totals accounts for the money that has entered channels: Debited + LostDebits = Credited + Refunded + InTransit + LostCredits.
 // Each amount wraps at 2^64.

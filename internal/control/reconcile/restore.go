@@ -25,7 +25,7 @@ func CheckChannels(states map[int]channel.State) (checks []ChannelCheck) {
 		for _, destination := range shards {
 			id := channel.ID{Source: source, Destination: destination}
 			outbound := states[source].FindOutbound(id)
-			loss := NewAudit(id, Cut{outbound, states[destination].FindInbound(id), outbound}).loss
+			loss := NewAudit(id, NewCut(id, [3]channel.State{states[source], states[destination], states[source]})).loss
 			if check := (ChannelCheck{id, outbound.Sent.Number - outbound.Settled.Number, loss.Half, loss.Last - loss.After}); check != (ChannelCheck{ID: id}) {
 				checks = append(checks, check)
 			}

@@ -48,6 +48,8 @@ const (
 	StopDiverged Stop = "diverged"
 	// StopFenced means that the destination has heard from a later epoch of the source.
 	StopFenced Stop = "fenced"
+	// StopImposedSplit means that the source is the child of an imposed fork, whose own source has yet to repair its channels. No head stores it.
+	StopImposedSplit Stop = "imposed_split"
 )
 
 // NeedsRepair reports whether a receipt has contradicted the source's end.
@@ -106,6 +108,8 @@ type Inbound struct {
 	LastTaken uint64 `json:"last_taken,omitempty"`
 	// AgreedEpoch is an epoch of the destination in which the source has held the ends to agree. It is renewed after each recovery.
 	AgreedEpoch gtid.Epoch `json:"agreed_epoch,omitempty"`
+	// IsSourceRepaired is set once the source of the destination's imposed fork has delivered with HasAgreedEverywhere.
+	IsSourceRepaired bool `json:"source_repaired,omitempty"`
 	// SourceEpoch is the highest that has delivered. Earlier ones no longer can.
 	SourceEpoch gtid.Epoch `json:"source_epoch"`
 	// Journal is the time in the key of the newest journal batch.
@@ -129,6 +133,10 @@ type State struct {
 	Outbound []Outbound `json:"outbound"`
 	Inbound  []Inbound  `json:"inbound"`
 	Held
+	// ReplayedAt is the last replay of any channel to this shard.
+	ReplayedAt gtid.GTID `json:"replayed_at,omitzero"`
+	// InheritedDestinations lists those of the channels that the shard has inherited in a split.
+	InheritedDestinations []int `json:"inherited_destinations,omitempty"`
 	// Blocked lists the first 100 blocked amounts.
 	Blocked []Blocked `json:"blocked,omitempty"`
 }

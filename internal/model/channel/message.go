@@ -35,6 +35,8 @@ type Delivery struct {
 	DestinationEpoch gtid.Epoch
 	// CededSlots has those that splits have taken from the source. The new owner of such a payer asks for the decision, so the destination makes none.
 	CededSlots hashslot.Ranges `cbor:",omitempty"`
+	// HasAgreedEverywhere says that the source has CededSlots, and that all its channels have agreed since its last recovery.
+	HasAgreedEverywhere bool `cbor:",omitempty"`
 	// Previous is the position before Entries.
 	Previous Position
 	Entries  Entries
@@ -60,6 +62,8 @@ type Receipt struct {
 	Splits map[int]hashslot.Ranges `cbor:",omitempty"`
 	// CreditedAt follows every other credit up to Applied.
 	CreditedAt gtid.GTID
+	// ReplayedAt is State.ReplayedAt if the delivery had no entries.
+	ReplayedAt gtid.GTID `cbor:",omitzero"`
 }
 
 // BlockedEntry has the number and the Group of an entry.

@@ -63,7 +63,7 @@ func IsSessionOnly(writes []writeset.Write) bool {
 		if isElement && len(write.Key) > 0 && (write.Key[0] == prefixLedgerClock || write.Key[0] == prefixBusyAccount) {
 			continue
 		}
-		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixVoid {
+		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixReplay {
 			return false
 		}
 	}

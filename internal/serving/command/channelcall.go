@@ -25,8 +25,9 @@ type ChannelResult struct {
 	// Held is the result of a survey, and HasInherited says that entries await their takeovers.
 	Held         channel.Held
 	HasInherited bool
-	// CededSlots is that of the deliveries that follow Heads.
-	CededSlots hashslot.Ranges
+	// HasAgreedEverywhere, from a survey, and CededSlots are those of the deliveries that follow Heads.
+	HasAgreedEverywhere bool
+	CededSlots          hashslot.Ranges
 	// Moves lists the entries of a settlement whose outcomes are not those of their payments.
 	Moves []Move
 	// NeedsSurvey says that a settlement has opened its channel, held an entry, or learned of another shard.
@@ -96,6 +97,10 @@ func NewSurveyCall() *Call {
 		}
 		inherited, inheritedErr := e.listInheritedHeads()
 		result.HasInherited, result.CededSlots = len(inherited) > 0, e.primary.getSplits().cededSlots
+		if len(result.CededSlots) > 0 {
+			refusal, err := e.checkAgreement()
+			result.HasAgreedEverywhere = cmp.Or(refusal, err) == nil
+		}
 		result.Held, err = readHeld(e.reader, e.shard)
 		return cmp.Or(inheritedErr, err)
 	})

@@ -18,7 +18,7 @@ import (
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
 //	               last refund, credit GTID, agreed epoch, journal time, displacement count, last blocked, moved total, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
-//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked, last taken, agreed epoch
+//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked, last taken, agreed epoch, is source repaired
 
 const channelIDSize = 4
 
@@ -43,6 +43,13 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return buffer
+}
+
+func encodeBoolean(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 func appendPosition(buffer []byte, p channel.Position) []byte {
@@ -95,7 +102,7 @@ func readSentPosition(reader Reader, head *channel.Outbound) error {
 func (e *execution) putInbound(head *channel.Inbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Applied),
 		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch), head.LastBlocked,
-		head.LastTaken, uint64(head.AgreedEpoch))
+		head.LastTaken, uint64(head.AgreedEpoch), encodeBoolean(head.IsSourceRepaired))
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixInbound, head.ID), value)
 }
 
@@ -104,7 +111,8 @@ func decodeInbound(id channel.ID, encoded []byte) (channel.Inbound, error) {
 	head := channel.Inbound{
 		ID: id, Applied: input.readPosition(), CreditedTotal: input.readUvarint(), Rejections: input.readUvarint(), LastRejection: input.readUvarint(),
 		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), Confirmed: input.readUvarint(),
-		ReplayEpoch: gtid.Epoch(input.readUvarint()), LastBlocked: input.readUvarint(), LastTaken: input.readUvarint(), AgreedEpoch: gtid.Epoch(input.readUvarint()),
+		ReplayEpoch: gtid.Epoch(input.readUvarint()), LastBlocked: input.readUvarint(), LastTaken: input.readUvarint(),
+		AgreedEpoch: gtid.Epoch(input.readUvarint()), IsSourceRepaired: input.readUvarint() == 1,
 	}
 	return head, input.err
 }
@@ -133,6 +141,14 @@ func listHeads[Head any](reader Reader, prefix byte, decode func(channel.ID, []b
 // The stored Stop does not reflect a recovery of this shard: see channel.Outbound.IsConfirmedIn.
 func ReadChannels(reader Reader, shard int) (state channel.State, err error) {
 	if state.Outbound, err = listHeads(reader, prefixOutbound, decodeOutbound); err != nil {
+		return state, err
+	}
+	for _, end := range state.Outbound {
+		if end.Source != shard {
+			state.InheritedDestinations = append(state.InheritedDestinations, end.Destination)
+		}
+	}
+	if state.ReplayedAt, err = readLastReplay(reader); err != nil {
 		return state, err
 	}
 	state.Outbound = slices.DeleteFunc(state.Outbound, func(end channel.Outbound) bool { return end.Source != shard })

@@ -30,11 +30,7 @@ type chunkIndex struct {
 }
 
 func (c *chunkIndex) append(buffer []byte) []byte {
-	hasLegs := uint64(0)
-	if c.hasLegs {
-		hasLegs = 1
-	}
-	return append(appendUvarints(appendPosition(buffer, c.end), uint64(c.timeMs), hasLegs), c.sequences...)
+	return append(appendUvarints(appendPosition(buffer, c.end), uint64(c.timeMs), encodeBoolean(c.hasLegs)), c.sequences...)
 }
 
 func decodeChunkIndex(encoded []byte) (chunkIndex, error) {

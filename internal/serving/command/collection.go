@@ -37,6 +37,7 @@ const (
 	prefixBlockedCredit byte = 0x21
 	prefixTaken         byte = 0x22
 	prefixVoid          byte = 0x23
+	prefixReplay        byte = 0x24
 
 	prefixLedgerClock byte = 0x30
 	prefixHoldBucket  byte = 0x31

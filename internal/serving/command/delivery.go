@@ -47,6 +47,9 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 				head.AgreedEpoch = e.gtid.Epoch
 			}
 		}
+		if err := e.observeSourceRepair(&head, &delivery); err != nil {
+			return err
+		}
 		if head.Applied != stored.Applied {
 			head.Confirmed = max(head.Confirmed, delivery.Settled)
 		}
@@ -54,7 +57,9 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 			e.putInbound(&head)
 		}
 		result.Receipt, err = e.newReceipt(delivery.Header, &head)
-		result.Receipt.IsFenced = isFenced
+		if result.Receipt.IsFenced = isFenced; len(delivery.Entries) == 0 && err == nil {
+			result.Receipt.ReplayedAt, err = readLastReplay(e.reader)
+		}
 		return err
 	})
 	size := 0
@@ -122,7 +127,8 @@ func (e *execution) decideEntry(head *channel.Inbound, number uint64, entry *cha
 		return channel.ReasonMoved, err
 	}
 	if entry.Kind == channel.KindPromisedCredit {
-		return 0, e.forceCredit(head, number, entry)
+		_, err := e.forceCredit(head, number, entry)
+		return 0, err
 	}
 	payee, reason, err := e.checkPayee(entry)
 	if err == nil && reason == 0 && entry.Kind == channel.KindCredit {
@@ -141,13 +147,13 @@ func (e *execution) checkPayee(entry *channel.Entry) (balance, channel.Reason, e
 }
 
 // forceCredit credits the entry number, which cannot be rejected.
-func (e *execution) forceCredit(head *channel.Inbound, number uint64, entry *channel.Entry) error {
+func (e *execution) forceCredit(head *channel.Inbound, number uint64, entry *channel.Entry) (isPosted bool, err error) {
 	route := paymentRoute{head.ID, number}
-	err := e.forcePayment(route, entry, sideCredit)
+	isPosted, err = e.postCredit(route, entry, sideCredit, head.Destination != e.primary.Shard)
 	if e.lastBlocked == route {
 		e.putBlockedCredit(head, number, route, entry.Group)
 	}
-	return err
+	return isPosted, err
 }
 
 func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (receipt channel.Receipt, err error) {

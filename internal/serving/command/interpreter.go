@@ -156,12 +156,16 @@ func (i *Interpreter) begin(transaction Transaction, reply *resp.Writer) *execut
 	e := &i.execution
 	e.begin(transaction, reply)
 	e.transaction, e.gtid, e.primary, e.shard = transaction, transaction.GTID(), &i.state, i.state.Shard
-	if e.gtid.Epoch != i.state.epoch {
-		// Another primary may have written since the previous call.
-		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
-	}
+	i.state.enterEpoch(e.gtid.Epoch)
 	e.savedUnflushedSize = i.state.unflushedSize
 	return e
+}
+
+// enterEpoch drops the caches of another epoch, because another primary may have written since.
+func (p *primaryState) enterEpoch(epoch gtid.Epoch) {
+	if epoch != p.epoch {
+		*p = primaryState{Settings: p.Settings, epoch: epoch, fences: map[uint16]uint64{}}
+	}
 }
 
 // GetEntries returns what the last Execute has added to the outbox. The slice is reused, but not its entries' bytes.

@@ -103,12 +103,14 @@ func (e *execution) getHistory() (history gtid.Set) {
 func (e *execution) getOpenChannel(slot int) (*outboundEnd, error) {
 	end, refusal, err := e.getPayeeChannel(slot)
 	switch {
+	case err != nil:
+		return nil, err
 	case refusal != nil:
 		return nil, refusal
-	case err == nil && end.Sent.Size-end.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize)):
+	case end.Sent.Size-end.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize)):
 		return nil, &ChannelError{ID: end.ID, BacklogCount: end.Sent.Number - end.Settled.Number}
 	}
-	return end, err
+	return end, nil
 }
 
 // discardChannelChanges follows the rollback of a transaction.

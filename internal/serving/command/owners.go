@@ -24,6 +24,8 @@ type splitState struct {
 	knowsAllDestinations bool
 	// isTakeoverDone says that every inherited entry is taken over.
 	isTakeoverDone bool
+	// isRepaired and hasAgreedEverywhere cache the final results of findUnrepairedFork and checkAgreement.
+	isRepaired, hasAgreedEverywhere bool
 }
 
 // GetSlotOwner returns the owner of slot in the routes.
@@ -141,6 +143,9 @@ func (e *execution) getPayeeChannel(slot int) (end *outboundEnd, refusal *Channe
 	}
 	if end.Stop != "" {
 		return end, &ChannelError{ID: end.ID, Stop: end.Stop}, nil
+	}
+	if fork, err := e.findUnrepairedFork(); fork != nil || err != nil {
+		return end, &ChannelError{ID: end.ID, Stop: channel.StopImposedSplit}, err
 	}
 	if splits := e.primary.getSplits(); splits.isChild(end.Destination) && !end.hasAgreedAncestors {
 		for _, owner := range splits.slots.ListOwners(slot) {

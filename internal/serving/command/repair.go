@@ -7,11 +7,24 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
 )
 
 // These calls give one end of a channel the entries that a forced failover or a restore has removed
 // from it. Each applies only what continues that end, so it is safe to repeat.
+
+// replayKey holds the GTID of the shard's last replay.
+var replayKey = []byte{prefixReplay}
+
+func readLastReplay(reader Reader) (gtid.GTID, error) {
+	encoded, found, err := reader.GetElement(replayKey, nil)
+	if err != nil || !found {
+		return gtid.GTID{}, err
+	}
+	input := decoder{remaining: encoded}
+	return input.readGTID(), input.err
+}
 
 // ErrBatchMismatch is the ChannelResult.Err of a batch that does not continue the entries of the end that it should repair.
 var ErrBatchMismatch = errors.New("the batch does not continue the channel")
@@ -19,7 +32,15 @@ var ErrBatchMismatch = errors.New("the batch does not continue the channel")
 // NewReplayCall returns a call that repeats, on the destination, the outcomes of a batch of the source's
 // journal. It also lets any epoch of the source deliver again, for which batch may be empty.
 func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
-	call := newChannelCall("cascade.replay", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+	var call *Call
+	call = newChannelCall("cascade.replay", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		if id.Destination != e.primary.Shard {
+			return e.inheritCredits(id, batch)
+		}
+		if !call.areHeirsRepaired && e.primary.hasHeirsAccount(batch, sideCredit) {
+			result.Err = ErrNeedsHeirs
+			return nil
+		}
 		head, err := readInbound(e.reader, id)
 		if err != nil {
 			return err
@@ -41,24 +62,12 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			head.SourceEpoch = 0
 		}
 		e.putInbound(&head)
+		e.putElement(replayKey, appendGTID(nil, e.gtid))
 		result.Receipt, err = e.newReceipt(channel.Header{ID: id, Settled: head.Applied.Number}, &head)
 		return err
 	})
 	call.mayWriteAnyKey = true
 	return call, batch.Entries.Check()
-}
-
-// errMovedAccount ends a repair that needs an account of another shard. CheckSplit prevents that, unless a later forced failover reveals the loss.
-var errMovedAccount = fmt.Errorf("%w: a split has moved an account of its entries to another shard", ErrBatchMismatch)
-
-// reportMovedAccount returns err, unless that is errMovedAccount, which becomes the result of a call without writes.
-func (e *execution) reportMovedAccount(err error, result *ChannelResult) error {
-	if !errors.Is(err, errMovedAccount) {
-		return err
-	}
-	e.rollBack()
-	*result = ChannelResult{Err: err}
-	return nil
 }
 
 // replayOutcome applies the undecided entry number with the outcome reason.
@@ -71,10 +80,12 @@ func (e *execution) replayOutcome(head *channel.Inbound, number uint64, entry *c
 		return err
 	case isTaken:
 		return e.addHeldTotal(uint64(entry.Amount))
-	case e.primary.isForeign(entry.To):
-		return errMovedAccount
 	}
-	return e.forceCredit(head, number, entry)
+	isPosted, err := e.forceCredit(head, number, entry)
+	if isPosted && head.Destination != e.primary.Shard { // An heir has no journal from which the feed could take it.
+		return cmp.Or(err, e.putStep(reservedCredit, paymentRoute{head.ID, number}, entry, paymentOK))
+	}
+	return err
 }
 
 // reverseCredit takes the amount of entry back from its payee.
@@ -83,7 +94,10 @@ func (e *execution) reverseCredit(route paymentRoute, entry *channel.Entry, reas
 	if reason == channel.ReasonMoved {
 		status = paymentAborted
 	}
-	return cmp.Or(e.forceAmount(entry, sideReversedCredit), e.putStep(reservedReversal, route, entry, status))
+	if isPosted, err := e.postCredit(paymentRoute{}, entry, sideReversedCredit, route.Destination != e.primary.Shard); !isPosted || err != nil {
+		return err
+	}
+	return e.putStep(reservedReversal, route, entry, status)
 }
 
 // overruleOutcome changes the balance for the entry at route, whose outcome is settled instead of decided.
@@ -102,12 +116,13 @@ func (e *execution) overruleOutcome(head *channel.Inbound, route paymentRoute, e
 	switch head.CreditedTotal += change; {
 	case isTaken:
 		return e.addHeldTotal(change)
-	case e.primary.isForeign(entry.To):
-		return errMovedAccount
-	case settled == 0:
-		return cmp.Or(e.forceCredit(head, route.number, entry), e.putStep(reservedCredit, route, entry, paymentOK))
+	case settled != 0:
+		return e.reverseCredit(route, entry, settled)
 	}
-	return e.reverseCredit(route, entry, settled)
+	if isPosted, err := e.forceCredit(head, route.number, entry); !isPosted || err != nil {
+		return err
+	}
+	return e.putStep(reservedCredit, route, entry, paymentOK)
 }
 
 // overruleOutcomes gives the decided entries of batch the outcomes that the source has settled. A forced failover
@@ -144,7 +159,15 @@ func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch)
 // journal again, whatever the balances. Their next settlement refunds the rejected ones. If the source has other
 // entries under their numbers, it displaces those first, and may then report NeedsMoreSteps instead.
 func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
-	call := newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+	var call *Call
+	call = newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		if id.Source != e.primary.Shard {
+			return e.inheritDebits(id, batch, result)
+		}
+		if !call.areHeirsRepaired && e.primary.hasHeirsAccount(batch, sideDebit) {
+			result.Err = ErrNeedsHeirs
+			return nil
+		}
 		head, err := e.getOutbound(id.Destination)
 		if err != nil {
 			return err
@@ -155,7 +178,7 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			return nil // Its comparisons need chunks.
 		}
 		isDiverged, err := e.hasOtherEntries(head, batch)
-		if err == nil && isDiverged && head.ID == id && head.Stop.NeedsRepair() {
+		if err == nil && isDiverged && head.Stop.NeedsRepair() {
 			err = e.displaceEntries(head, batch.Previous.Number)
 			isDiverged, result.NeedsMoreSteps = false, head.Sent.Number > batch.Previous.Number
 		}
@@ -163,12 +186,18 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			return err
 		}
 		rest := batch.SkipTo(head.Sent.Number)
-		if isDiverged || head.ID != id || len(rest.Entries) > 0 && !rest.Previous.Matches(head.Sent) {
+		if isDiverged || len(rest.Entries) > 0 && !rest.Previous.Matches(head.Sent) {
 			result.Err = fmt.Errorf("restore after number=%d of channel=%s: %w", head.Sent.Number, id, ErrBatchMismatch)
 			return nil
 		}
 		for entry := range rest.Entries.List() {
-			if err := e.restoreEntry(e.appendEntry(head, entry), entry, rest.Rejected.FindReason(head.Sent.Number), result); err != nil {
+			route := e.appendEntry(head, entry)
+			isVoid, err := e.restoreEntry(route, entry, rest.Rejected.FindReason(route.number), result)
+			if isVoid {
+				e.putVoid(route)
+				err = cmp.Or(err, e.addHeldTotal(-entry.GetMovedAmount()))
+			}
+			if err != nil {
 				return e.reportMovedAccount(err, result)
 			}
 		}
@@ -179,35 +208,54 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 	return call, batch.Entries.Check()
 }
 
-func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reason channel.Reason, result *ChannelResult) error {
+// restoreEntry makes route carry the payment of entry, which its destination has decided with reason, unless isVoid.
+func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reason channel.Reason, result *ChannelResult) (isVoid bool, err error) {
 	if displaced, found, err := e.findDisplaced(entry); found || err != nil {
-		return cmp.Or(err, e.placeDisplaced(displaced, route, entry))
+		return false, cmp.Or(err, e.placeDisplaced(displaced, route, entry))
 	}
-	if entry.Kind == channel.KindPromise {
-		return nil
+	switch {
+	case entry.Kind == channel.KindPromise:
+		return false, nil
+	case reason == channel.ReasonMoved || e.primary.isOfHeir(entry.From):
+		return true, nil
+	case e.primary.isForeign(entry.From):
+		return false, errMovedAccount
 	}
-	if reason != channel.ReasonMoved {
-		if isSuperseded, err := e.supersedeEntry(route, entry); isSuperseded || err != nil {
-			return err
+	if isSuperseded, err := e.supersedeEntry(route, entry); isSuperseded || err != nil {
+		return false, err
+	}
+	if entry.IsTakeover() { // Only an imposed fork can lack its debit.
+		if isSent, err := e.isSent(entry); isSent || err != nil {
+			return isSent, err
 		}
-	}
-	// A moved entry has credited nothing, and the debit of a takeover precedes the fork.
-	if reason == channel.ReasonMoved || entry.IsTakeover() {
-		e.putVoid(route)
-		return e.addHeldTotal(-entry.GetMovedAmount())
-	}
-	if e.primary.isForeign(entry.From) {
-		return errMovedAccount
+		if err := e.addHeldTotal(uint64(entry.Amount)); err != nil {
+			return false, err
+		}
 	}
 	if entry.Kind == channel.KindPromisedCredit {
 		if err := e.restoreGroup(entry, result); err != nil {
-			return err
+			return false, err
 		}
 		if isHeld, err := e.takeHeldLeg(route, entry); isHeld || err != nil {
-			return err
+			return false, err
 		}
 	}
-	return e.restoreDebit(route, entry, reason != 0, result)
+	return false, e.restoreDebit(route, entry, reason != 0, result)
+}
+
+// isSent reports whether the payment of entry is debited, and not a leg that its group still holds. A deleted record counts as that.
+func (e *execution) isSent(entry *channel.Entry) (bool, error) {
+	legs, err := e.listLegs(entry.Group)
+	if err != nil || slices.ContainsFunc(legs, func(leg heldLeg) bool { return hasSameTerms(&leg.Entry, entry) }) {
+		return false, err
+	}
+	value, err := e.readValue(entry.Key)
+	if err != nil || value.kind != kindPayment {
+		return value.isDigest, err
+	}
+	record, recordErr := decodePaymentRecord(value)
+	route, err := e.findRoute(entry.Key, record.route)
+	return route != paymentRoute{}, cmp.Or(recordErr, err)
 }
 
 // restoreGroup debits all legs of the group of entry, if that is lost. Each was promised. Those that

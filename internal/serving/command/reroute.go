@@ -208,7 +208,7 @@ func (e *execution) findPendingRoute(destination int, entry *channel.Entry) (pay
 		if err := cmp.Or(err, termsErr); err != nil || terms.amount != entry.Amount || !bytes.Equal(terms.from, entry.From) || !bytes.Equal(terms.to, entry.To) {
 			return paymentRoute{}, err
 		}
-	} else if entry.IsTakeover() { // Its record is deleted.
+	} else if value.isDigest && entry.IsTakeover() {
 		record.route = paymentRoute{channel.ID{Source: entry.Origin.Source, Destination: destination}, entry.Origin.Number}
 	}
 	route, err := e.findRoute(entry.Key, record.route)

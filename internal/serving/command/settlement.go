@@ -50,7 +50,7 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 	if head.Stop == "" {
 		isOvertaken := receipt.CreditedAt.Compare(head.CreditedAt) < 0
 		result.NeedsSurvey = e.primary.addSplits(receipt.Splits) || stored.Stop != ""
-		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch {
+		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch || head.CreditedAt.Compare(receipt.ReplayedAt) < 0 {
 			head.CreditedAt = receipt.CreditedAt // The earlier epoch may be lost, and its credits replayed.
 		}
 		err = cmp.Or(e.updateBlockedCredits(head, receipt, isOvertaken), e.settleEntries(head, receipt, mayWriteKeys, result))

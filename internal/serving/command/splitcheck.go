@@ -11,6 +11,7 @@ import (
 
 // CheckSplit returns the reason why the shard's payments forbid a fork after the state of reader, which the primary of epoch has built.
 func (i *Interpreter) CheckSplit(reader Reader, epoch gtid.Epoch) error {
+	i.state.enterEpoch(epoch)
 	e := &execution{reader: reader, gtid: gtid.GTID{Epoch: epoch}, primary: &i.state, shard: i.state.Shard}
 	// The payer of a blocked amount learns of its end only through the channel on which it was blocked.
 	held, heldErr := readHeld(reader, e.shard)
@@ -26,19 +27,30 @@ func (i *Interpreter) CheckSplit(reader Reader, epoch gtid.Epoch) error {
 		return errors.New(`a payment of this shard waits for an account that cannot take its amount; "cascade status" names the shard of that account`)
 	}
 	// A repair changes the accounts of lost entries, so the shard must still own them.
-	history := e.getHistory()
-	if !history.HasRecoveryAfter(0) {
-		return nil
+	refusal, err := e.checkAgreement()
+	return cmp.Or(err, refusal)
+}
+
+// checkAgreement returns a refusal while a forced failover or restore may have left this shard without an entry of some channel.
+func (e *execution) checkAgreement() (refusal, err error) {
+	const format = `the channels with shard=%d have not agreed since the last forced failover or restore; run "cascade reconcile --repair"`
+	splits, history := e.primary.getSplits(), e.getHistory()
+	if splits.hasAgreedEverywhere || !history.HasRecoveryAfter(0) {
+		return nil, nil
 	}
-	for _, peer := range i.state.listPeers() {
-		outbound, outboundErr := readOutbound(reader, channel.ID{Source: e.shard, Destination: peer})
-		inbound, err := readInbound(reader, channel.ID{Source: peer, Destination: e.shard})
+	if fork, err := e.findUnrepairedFork(); fork != nil {
+		return fmt.Errorf(format, fork.Source), err
+	}
+	for _, peer := range e.primary.listPeers() {
+		outbound, outboundErr := readOutbound(e.reader, channel.ID{Source: e.shard, Destination: peer})
+		inbound, err := readInbound(e.reader, channel.ID{Source: peer, Destination: e.shard})
 		if err := cmp.Or(outboundErr, err); err != nil {
-			return err
+			return nil, err
 		}
 		if history.HasRecoveryAfter(outbound.AgreedEpoch) || history.HasRecoveryAfter(inbound.AgreedEpoch) {
-			return fmt.Errorf(`the channels with shard=%d have not agreed since the last forced failover or restore; run "cascade reconcile --repair"`, peer)
+			return fmt.Errorf(format, peer), nil
 		}
 	}
-	return nil
+	splits.hasAgreedEverywhere = true
+	return nil, nil
 }

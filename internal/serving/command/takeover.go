@@ -29,10 +29,10 @@ func (e *execution) readTakeoverMark(origin *channel.Inbound, number uint64) (ma
 	return takeoverMark{channel.Reason(input.readUvarint()), int(input.readUvarint())}, true, input.err
 }
 
-// readOrigin returns the head of the channel of the takeover's origin, and its outcome. That is channel.ReasonMoved if it has none.
-func (e *execution) readOrigin(entry *channel.Entry) (origin channel.Inbound, mark takeoverMark, err error) {
+// readOrigin returns the head of the channel of the takeover's origin to destination, and its outcome. That is channel.ReasonMoved if it has none.
+func (e *execution) readOrigin(destination int, entry *channel.Entry) (origin channel.Inbound, mark takeoverMark, err error) {
 	number := entry.Origin.Number
-	if origin, err = readInbound(e.reader, channel.ID{Source: entry.Origin.Source, Destination: e.primary.Shard}); err != nil {
+	if origin, err = readInbound(e.reader, channel.ID{Source: entry.Origin.Source, Destination: destination}); err != nil {
 		return origin, mark, err
 	}
 	mark, found, err := e.readTakeoverMark(&origin, number)
@@ -48,7 +48,7 @@ func (e *execution) readOrigin(entry *channel.Entry) (origin channel.Inbound, ma
 
 // decideTakeover returns the outcome that the origin of entry has, or else the one that it gets now.
 func (e *execution) decideTakeover(entry *channel.Entry) (channel.Reason, error) {
-	if _, mark, err := e.readOrigin(entry); err != nil || mark.reason != channel.ReasonMoved {
+	if _, mark, err := e.readOrigin(e.primary.Shard, entry); err != nil || mark.reason != channel.ReasonMoved {
 		return mark.reason, err
 	}
 	if e.primary.isForeign(entry.To) {
@@ -63,7 +63,7 @@ func (e *execution) decideTakeover(entry *channel.Entry) (channel.Reason, error)
 
 // applyTakeover gives the origin of the takeover at route the outcome reason. Only a replay can change an outcome.
 func (e *execution) applyTakeover(head *channel.Inbound, route paymentRoute, entry *channel.Entry, reason channel.Reason) error {
-	origin, mark, err := e.readOrigin(entry)
+	origin, mark, err := e.readOrigin(head.Destination, entry)
 	// A higher shard has got the payer from this source, and its outcome counts.
 	if err != nil || reason == channel.ReasonMoved || mark.taker > route.Source {
 		return err
@@ -74,7 +74,11 @@ func (e *execution) applyTakeover(head *channel.Inbound, route paymentRoute, ent
 	e.putInbound(&origin)
 	switch {
 	case reason == 0 && mark.reason != 0:
-		err = cmp.Or(e.forcePayment(originRoute, entry, sideCredit), e.putStep(reservedCredit, route, entry, paymentOK), e.addHeldTotal(-uint64(entry.Amount)))
+		var isPosted bool
+		if isPosted, err = e.postCredit(originRoute, entry, sideCredit, head.Destination != e.primary.Shard); isPosted {
+			err = cmp.Or(err, e.putStep(reservedCredit, route, entry, paymentOK))
+		}
+		err = cmp.Or(err, e.addHeldTotal(-uint64(entry.Amount)))
 	case reason != 0 && mark.reason == 0:
 		err = cmp.Or(e.reverseCredit(route, entry, reason), e.addHeldTotal(uint64(entry.Amount)))
 	}

@@ -56,7 +56,8 @@ type Dispatcher struct {
 	needsSurvey bool
 	slots       *hashslot.Map
 	// cededSlots is the largest that a call has returned.
-	cededSlots hashslot.Ranges
+	cededSlots          hashslot.Ranges
+	hasAgreedEverywhere bool
 
 	// blockedCount is that of the last survey.
 	blockedCount int64
@@ -184,9 +185,13 @@ func (d *Dispatcher) survey() {
 			return
 		}
 		d.surveyAt, d.blockedCount = d.now+surveyInterval, result.Held.BlockedCount
+		isNews := result.HasAgreedEverywhere && !d.hasAgreedEverywhere
+		d.hasAgreedEverywhere = result.HasAgreedEverywhere
 		for _, head := range result.Heads {
 			s := d.getSender(head.Destination)
-			s.updateHead(head)
+			if s.updateHead(head); isNews {
+				s.probeAt = d.now
+			}
 			s.advance()
 		}
 		if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0 || result.HasInherited) && !d.isRetrying {

@@ -268,6 +268,13 @@ func (c *cluster) commitRepair(index int, newCall func(channel.ID, channel.Batch
 		c.Fatal(err)
 	}
 	result := c.shards[index].commit(call)
+	if errors.Is(result.Err, command.ErrNeedsHeirs) {
+		for heir := index + 1; heir < len(c.shards); heir++ {
+			c.commitRepair(heir, newCall, id, batch)
+		}
+		call.SetHeirsRepaired()
+		result = c.shards[index].commit(call)
+	}
 	for result.NeedsMoreSteps {
 		result = c.shards[index].commit(call)
 	}

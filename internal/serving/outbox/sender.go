@@ -195,7 +195,8 @@ func (s *sender) send(maxCount int) {
 	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number}), s.sentCount+count
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
 	d.options.Effects.Send(channel.Delivery{
-		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch, CededSlots: d.cededSlots, Previous: previous, Entries: entries,
+		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch,
+		CededSlots: d.cededSlots, HasAgreedEverywhere: d.hasAgreedEverywhere, Previous: previous, Entries: entries,
 	})
 }
 
@@ -276,6 +277,9 @@ func (s *sender) settle() {
 			s.rewind(stoppedProbeInterval)
 		} else {
 			s.agreedAt, s.hasAgreed = startedAt, true
+			if s.head.Stop != "" || head.CreditedAt.Epoch.Generation() != s.head.CreditedAt.Epoch.Generation() {
+				s.probeAt = s.dispatcher.now // Only a delivery tells the destination of the agreement.
+			}
 		}
 		s.updateHead(head)
 		s.advance()

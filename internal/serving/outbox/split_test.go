@@ -161,6 +161,78 @@ func TestRepairAfterSplitsPaysOnce(t *testing.T) {
 	})
 }
 
+// saveUnsplitShard returns a function that takes a shard and all its later descendants back to its present data, and imposes their forks there.
+func (c *cluster) saveUnsplitShard(index int) (forceFailovers func()) {
+	store, history := c.shards[index].store.Clone(), c.shards[index].history
+	return func() {
+		for _, s := range slices.Clone(c.shards) {
+			forks := slices.Clone(c.ownerships[s.index].ListForks())
+			if s.index != index && c.ownerships[s.index].FindAncestorFork(index) == nil {
+				continue
+			}
+			for forkIndex := range forks {
+				forks[forkIndex].IsImposed, forks[forkIndex].Last = true, store.Next
+			}
+			c.ownerships[s.index] = split.NewOwnership(s.index, uint64(len(forks)), forks)
+			c.startEpoch(s.index, store.Clone(), history, s.store.Next.Epoch.NextGeneration()+1)
+		}
+	}
+}
+
+// The payer's or the payee's shard goes back to before the requests, or to a step of them, after it has split.
+func TestRepairAfterAnImposedForkPaysOnce(t *testing.T) {
+	t.Parallel()
+	for _, splitTags := range []string{"{0}", "{1}", "{0b}", "{0} {1}", "{0} {0}", "{1} {1} {0}"} {
+		for _, test := range listImposedForkTests() {
+			t.Run(fmt.Sprintf("%s %+v", splitTags, test), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t)
+				forceFailovers := c.saveUnsplitShard(test.lostShard)
+				if c.startSplitRequests(test.appliedCount, test.appliedCount/2); test.keepsStep {
+					forceFailovers = c.saveUnsplitShard(test.lostShard)
+				}
+				if test.finishesBeforeFork {
+					c.isLost, c.isReceiptLost = nil, nil
+					c.run(3 * time.Second)
+				}
+				c.split(strings.Fields(splitTags)...)
+				c.publishSplits()
+				c.isLost, c.isReceiptLost = nil, nil
+				c.run(3 * time.Second)
+				forceFailovers()
+				c.run(time.Second)
+				order := []int{0, 1, 2, 3, 4, 5}
+				if test.appliedCount%2 == 0 {
+					slices.Reverse(order)
+				}
+				for _, request := range splitRequests { // These early retries must not pay again.
+					c.send(request.text)
+				}
+				c.repairAll(order)
+				for _, request := range splitRequests { // A lost refusal left no trace, so its request runs again.
+					c.send(request.text)
+				}
+				c.run(time.Second)
+				c.expectBalances(71, 108, 121, 100)
+				c.expectNothingInTransit()
+			})
+		}
+	}
+}
+
+type imposedForkTest struct {
+	lostShard                     int
+	appliedCount                  uint64
+	keepsStep, finishesBeforeFork bool
+}
+
+func listImposedForkTests() (tests []imposedForkTest) {
+	for index := range 2 * 2 * 2 * 7 {
+		tests = append(tests, imposedForkTest{index % 2, uint64(index / 8), index/2%2 == 1, index/4%2 == 1})
+	}
+	return tests
+}
+
 func TestPaymentFollowsAMovedPayeeWithoutTheRoutes(t *testing.T) {
 	c := newCluster(t)
 	c.split("{1}")

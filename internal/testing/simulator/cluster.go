@@ -34,7 +34,7 @@ type cluster struct {
 	// splits lists those that have started.
 	splits []*splitter
 	// onForkRequest, unless nil, is called whenever a controller calls the source of a split.
-	onForkRequest func()
+	onForkRequest func(*splitter)
 	links         shardLinks
 	payers        payers
 	// scripts holds the coroutine of each shard's faults and checks that has not ended.

@@ -73,7 +73,7 @@ func (c *cluster) auditChannel(id channel.ID) (loss *reconcile.Loss, cut reconci
 			return nil, cut, err
 		}
 	}
-	cut = reconcile.Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: states[2].FindOutbound(id)}
+	cut = reconcile.NewCut(id, states)
 	audit := reconcile.NewAudit(id, cut)
 	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
 		batches, err := c.readJournal(unread)
@@ -114,11 +114,36 @@ func (c *cluster) repairChannel(id channel.ID, loss *reconcile.Loss) error {
 	return nil
 }
 
-func (c *cluster) executeRepair(shardIndex int, newCall func(channel.ID, channel.Batch) (*command.Call, error), id channel.ID, batch channel.Batch) error {
+type newRepairCall func(channel.ID, channel.Batch) (*command.Call, error)
+
+func (c *cluster) executeRepair(shardIndex int, newCall newRepairCall, id channel.ID, batch channel.Batch) error {
+	err := c.submitRepair(shardIndex, newCall, id, batch, false)
+	if !errors.Is(err, command.ErrNeedsHeirs) {
+		return err
+	}
+	c.statistics["repair_by_heirs"]++
+	sources := map[int]int{}
+	for _, sp := range c.splits {
+		if sp.getState().Fork != nil {
+			sources[sp.request.Child] = sp.request.Source
+		}
+	}
+	for _, next := range reconcile.ListRepairOrder(shardIndex, sources) {
+		if err := c.submitRepair(next, newCall, id, batch, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) submitRepair(shardIndex int, newCall newRepairCall, id channel.ID, batch channel.Batch, areHeirsRepaired bool) error {
 	return c.callShard(shardIndex, func(s *server, answer func(error)) {
 		call, err := newCall(id, batch)
 		if err != nil {
 			panic(err)
+		}
+		if areHeirsRepaired {
+			call.SetHeirsRepaired()
 		}
 		s.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
 			s.tracef(s.id, "%s of channel=%s after number=%d: error=%v result=%+v", call.Name(), id, batch.Previous.Number, err, call.GetChannelResult())

@@ -89,7 +89,7 @@ func (c *cluster) runSplits(startLoad, check func()) error {
 		c.runUntil(time.Hour, func() bool { return len(c.scripts) == 0 })
 		c.finishSplits()
 		for _, sp := range c.splits {
-			sp.checkPause(hasFaults)
+			sp.checkPause(hasFaults || c.onForkRequest != nil) // A burst lets the child fall behind.
 		}
 		check()
 	})
@@ -247,7 +247,7 @@ func (sp *splitter) runStep() {
 func (sp *splitter) callSource(view planner.SplitView, call func(*protocol.Replica, split.Split) (*split.Result, error)) {
 	primary := sp.source.findNode(view.Source.Record.Primary)
 	if sp.calledAt = sp.now; sp.onForkRequest != nil {
-		sp.onForkRequest()
+		sp.onForkRequest(sp)
 	}
 	sp.observeStep()
 	sp.links.transmit(clientSide, sp.request.Source, func() {

@@ -19,10 +19,10 @@ func RunSplitPayments(seed uint64, trace io.Writer) (Statistics, error) {
 	c.payers.hasFullAccounts = c.drawChance(0.3)
 	c.payers.retention, c.payers.keepsJournals = drawMilliseconds(c.random, 0, 0, 0, 5000), true
 	remainingLossCount := drawElement(c.random, 0, 1, 2)
-	c.onForkRequest = func() {
-		if remainingLossCount > 0 && c.links.lossProbability+c.links.delayProbability > 0 {
+	c.onForkRequest = func(sp *splitter) {
+		if remainingLossCount > 0 {
 			remainingLossCount--
-			c.startScript(c.loseWritesAtFork)
+			c.startScript(drawElement(c.random, c.loseWritesAtFork, sp.loseFork))
 		}
 		for range min(20, 2*maxPaymentCount-len(c.payers.payments)) {
 			c.schedule(c.drawDuration(0, c.links.addedLatency), func() { c.payers.sendPayment(c.payers.drawPayment(), retryCount) })
@@ -43,6 +43,24 @@ func (c *cluster) loseWritesAtFork() {
 	if primary := drawElement(c.random, c.shards...).findPrimary(); primary != nil && primary.hasSlots() {
 		primary.loseLeadingVoters()
 	}
+}
+
+// loseFork is a script in which both sides of a split lose their home region, whose last writes have not left it.
+func (sp *splitter) loseFork() {
+	lag := sp.drawDuration(100*time.Millisecond, time.Second)
+	sp.tracef("FAULT", "lose_fork split=%s lag=%s", sp.request.ID, lag)
+	for _, s := range []*simulation{sp.source, sp.child} {
+		for _, home := range s.nodes {
+			for _, distant := range s.nodes {
+				if home.region == homeRegion && distant.region != homeRegion {
+					s.network.cutBothWays(home.index, distant.index, lag+time.Second)
+				}
+			}
+		}
+	}
+	sp.runFor(lag)
+	sp.loseHomeRegion(nil, 3*time.Second)
+	sp.runFor(6 * time.Second)
 }
 
 // hasSlots is false for the child of a split that has not forked.
