@@ -37,7 +37,7 @@ func (e *execution) reportMovedAccount(err error, result *ChannelResult) error {
 // isOfHeir reports whether an imposed fork of this shard has given key away.
 func (p *primaryState) isOfHeir(key []byte) bool {
 	return slices.ContainsFunc(p.getSplits().ownership.ListForks(), func(fork split.Fork) bool {
-		return fork.IsImposed && fork.Source == p.Shard && hashslot.Ranges(fork.Slots).Contains(hashslot.Compute(key))
+		return fork.IsImposed && fork.Source == p.Shard && fork.Slots.Contains(hashslot.Compute(key))
 	})
 }
 

@@ -315,6 +315,21 @@ func TestRetryAfterARecoveryWaitsForThePayeesEarlierOwner(t *testing.T) {
 	c.expectBalances(99, 100, 101, 100)
 }
 
+func TestPaymentThatFollowedItsPayeeIsRestoredOnce(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 3}, {0, 3, 1}} {
+		c := newCluster(t)
+		c.split("{1}")
+		forceFailover := c.saveShard(0)
+		c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 ok @0 @3")
+		c.publishSplits()
+		forceFailover()
+		c.repairAll(order)
+		c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 duplicate @0 @3")
+		c.expectBalances(99, 100, 101, 100)
+		c.expectNothingInTransit()
+	}
+}
+
 func TestSplitIsRefusedUntilTheChannelsAgreeAfterARecovery(t *testing.T) {
 	for index, tag := range []string{"{0}", "{1}"} {
 		c := newCluster(t)
