@@ -49,14 +49,7 @@ func (s Split) Validate() error {
 	case len(s.Slots) > MaxRangeCount:
 		return fmt.Errorf("a split has range_count=%d, and may have at most %d", len(s.Slots), MaxRangeCount)
 	}
-	next := 0
-	for _, slots := range s.Slots {
-		if slots.First < next || slots.Last < slots.First || slots.Last >= hashslot.Count {
-			return fmt.Errorf("slots=%d-%d: expected ascending, disjoint ranges below %d", slots.First, slots.Last, hashslot.Count)
-		}
-		next = slots.Last + 1
-	}
-	return nil
+	return s.Slots.Validate()
 }
 
 // Fork is a Split that has taken effect.

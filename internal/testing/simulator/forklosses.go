@@ -30,16 +30,7 @@ func (c *cluster) runForkLoss(startLoad, check func()) error {
 	source.startController()
 	return c.run(func() {
 		startLoad()
-		var sp *splitter
-		c.runUntil(resumeTimeout, func() bool {
-			sp = c.startSplit(source)
-			return sp != nil
-		})
-		for deadline := c.now + resumeTimeout; sp.getState().Phase == topology.SplitCopying; c.runFor(time.Millisecond) {
-			if c.now > deadline {
-				source.failf("convergence", "the split has not forked: %s", sp.observe().Advance().Pending)
-			}
-		}
+		sp := c.startReadySplit(source)
 		// The call follows at most this much later, and the fork soon after it.
 		delay := c.drawDuration(0, 4*config.regionLatency)
 		sp.stoppedUntil = c.now + delay + monitorInterval
@@ -79,4 +70,19 @@ func (s *simulation) loseRegion(duration time.Duration) {
 		}
 	}
 	s.schedule(s.drawDuration(2500*time.Millisecond, 3*time.Second), s.forceFailover) // It is refused while a survivor has recently streamed commits.
+}
+
+// startReadySplit returns a split of source whose controller is about to ask for the fork.
+func (c *cluster) startReadySplit(source *simulation) *splitter {
+	var sp *splitter
+	c.runUntil(resumeTimeout, func() bool {
+		sp = c.startSplit(source)
+		return sp != nil
+	})
+	for deadline := c.now + resumeTimeout; sp.getState().Phase == topology.SplitCopying; c.runFor(time.Millisecond) {
+		if c.now > deadline {
+			source.failf("convergence", "the split has not forked: %s", sp.observe().Advance().Pending)
+		}
+	}
+	return sp
 }

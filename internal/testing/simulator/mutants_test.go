@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -118,7 +119,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 	}
 	arguments := []string{"-test.run=" + m.seedTestName, "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
 	if m.isRedundant {
-		arguments = []string{"-test.skip=Replays|ClusterSeeds|LossSeeds", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
+		arguments = []string{"-test.skip=Replays|ClusterSeeds|LossSeeds|Split.*Seeds", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
 	} else if m.testName != "" {
 		arguments = []string{"-test.run=" + m.testName}
 	}
@@ -136,7 +137,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 }
 
 func TestMutants(t *testing.T) {
-	for _, m := range append(readMutants(t, "testdata/mutants.txt"), readMutants(t, "testdata/cluster-mutants.txt")...) {
+	for _, m := range slices.Concat(readMutants(t, "testdata/mutants.txt"), readMutants(t, "testdata/cluster-mutants.txt"), readMutants(t, "testdata/split-mutants.txt")) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			switch failure := m.findFailure(t); {

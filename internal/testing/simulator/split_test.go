@@ -1,6 +1,18 @@
 package simulator
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
+	"example.com/cascade/internal/replication/protocol"
+)
 
 func TestSplitSeeds(t *testing.T) {
 	t.Parallel()
@@ -16,4 +28,96 @@ func TestForkLossSeeds(t *testing.T) {
 func TestSplitSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	requireExactReplays(t, addBubble(t, RunSplits), (*scenarioSeedCount+2)/3)
+}
+
+// runSplitScenario calls test with the split of a healthy shard, whose controller stops once the child is ready.
+func runSplitScenario(t *testing.T, test func(sp *splitter)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(newEnvironment(newRandom(1), getTrace()))
+		config := drawConfig(c.random)
+		config.voterCount, config.rule, config.hasRemoteVoter, config.formatVersion = 3, durability.Majority, false, shard.MaxFormatVersion
+		config.minAckSetSize, config.retentionSize, config.requestInterval = 2, 8192, 40*time.Millisecond
+		c.addShard(config).startController()
+		counters := &counters{cluster: c}
+		if err := c.run(func() {
+			counters.start()
+			sp := c.startReadySplit(c.shards[0])
+			sp.stoppedUntil = time.Hour
+			test(sp)
+			c.finishSplits()
+			counters.checkCounters()
+		}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// waitForResult repeats call on the primary of s until it has a result or an error.
+func waitForResult(s *simulation, call func(*protocol.Replica, split.Split) (*split.Result, error), request split.Split) (result *split.Result, err error) {
+	s.runUntil(resumeTimeout, func() bool {
+		p := s.findPrimary().process
+		p.step(func() { result, err = call(p.replica, request) })
+		return result != nil || err != nil
+	})
+	return result, err
+}
+
+func TestChildThatIsDownAtTheForkTakesItLater(t *testing.T) {
+	runSplitScenario(t, func(sp *splitter) {
+		for _, n := range sp.child.nodes {
+			n.powerOff()
+		}
+		result, err := waitForResult(sp.source, (*protocol.Replica).RequestFork, sp.request)
+		if err != nil || result.Fork == nil {
+			sp.failf("H1", "result=%+v, error=%v; expected a fork", result, err)
+		}
+		sp.runFor(20 * time.Second) // The source writes several times its retention.
+	})
+}
+
+func TestAbortEndsDelayedFork(t *testing.T) {
+	runSplitScenario(t, func(sp *splitter) {
+		for _, call := range []func(*protocol.Replica, split.Split) (*split.Result, error){(*protocol.Replica).RequestSplitAbort, (*protocol.Replica).RequestFork} {
+			if result, err := waitForResult(sp.source, call, sp.request); err != nil || result.Fork != nil {
+				sp.failf("H4", "result=%+v, error=%v; expected no fork", result, err)
+			}
+			sp.source.findPrimary().losePower(time.Second)
+			sp.runFor(2 * time.Second)
+		}
+	})
+}
+
+func TestImpossibleSplitDoesNotFork(t *testing.T) {
+	runSplitScenario(t, func(sp *splitter) {
+		sp.stoppedUntil = 0
+		sp.runUntil(resumeTimeout, func() bool { return !sp.getState().IsUnfinished() })
+		valid := split.Split{ID: "second", Source: 1, Child: 2, Slots: sp.request.Slots[:1], SourceRevision: 9, ChildEpoch: sp.request.ChildEpoch.ComputeForkEpoch(0)}
+		for name, change := range map[string]func(*split.Split){
+			"foreign slots":      func(s *split.Split) { s.Slots = sp.slots.ListRanges(0)[:1] },
+			"earlier generation": func(s *split.Split) { s.ChildEpoch = sp.request.ChildEpoch },
+			"later generation":   func(s *split.Split) { s.ChildEpoch = s.ChildEpoch.ComputeForkEpoch(0) },
+			"other source":       func(s *split.Split) { s.Source = 0 },
+		} {
+			request := valid
+			change(&request)
+			if result, err := waitForResult(sp.child, (*protocol.Replica).RequestFork, request); err == nil && (result == nil || result.Fork != nil) {
+				sp.failf("H4", "%s: result=%+v; expected a refusal", name, result)
+			}
+		}
+	})
+}
+
+func TestSplitNeedsFormatVersion5(t *testing.T) {
+	config := drawConfig(newRandom(1))
+	config.formatVersion = shard.FormatVersion4
+	s := newSimulation(config, newRandom(1), getTrace())
+	if err := s.run(func() {
+		s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > 0 })
+		request := split.Split{ID: "split", Child: 1, Slots: hashslot.Ranges{{}}, ChildEpoch: gtid.Epoch(0).ComputeForkEpoch(0)}
+		if _, err := waitForResult(s, (*protocol.Replica).RequestSplitAbort, request); err == nil || !strings.Contains(err.Error(), "format_version=5") {
+			s.failf("H1", "error=%v; expected one that names the format version", err)
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
 }

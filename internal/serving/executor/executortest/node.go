@@ -10,7 +10,9 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 )
 
 // NodeID is the ID of the node under test.
@@ -34,6 +36,7 @@ type Node struct {
 	lastRound          uint64
 	frameCount         int
 	behavior           Behavior
+	fork               split.Fork
 }
 
 // Behavior selects how a Node answers the executor.
@@ -65,6 +68,9 @@ func (n *Node) Update(change func(*shard.Progress)) {
 func (n *Node) report() {
 	if n.behavior.IsAutomatic {
 		n.progress.Commit, n.progress.ConfirmedRound = n.progress.Last, n.lastRound
+	}
+	if n.progress.Ownership != nil && n.progress.Commit >= n.fork.Last.Sequence {
+		n.progress.CommittedOwnership = n.progress.Ownership
 	}
 	n.Observer.Observe(n.progress)
 	if n.behavior.IsAutomatic {
@@ -167,8 +173,25 @@ func (n *Node) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error {
 	return n.Propose(epoch, first, 1, nil)
 }
 
+// RequestFork asks for the frame with which the shard source gives the slot of key to child.
+func (n *Node) RequestFork(source, child int, key string) {
+	slot := hashslot.Compute([]byte(key))
+	n.Update(func(progress *shard.Progress) {
+		n.fork, progress.NeedsFork = split.Fork{Split: split.Split{Source: source, Child: child, Slots: hashslot.Ranges{{First: slot, Last: slot}}}}, true
+	})
+}
+
 // ProposeFork implements executor.Replicator.
-func (n *Node) ProposeFork(gtid.Epoch, gtid.Sequence, error) error { return shard.ErrNotPrimary }
+func (n *Node) ProposeFork(epoch gtid.Epoch, first gtid.Sequence, refusal error) error {
+	if refusal != nil {
+		return refusal
+	}
+	n.Update(func(progress *shard.Progress) {
+		n.fork.Last = gtid.GTID{Epoch: epoch, Sequence: first}
+		progress.NeedsFork, progress.Ownership = false, split.NewOwnership(n.fork.Source, 1, []split.Fork{n.fork})
+	})
+	return n.Propose(epoch, first, 1, nil)
+}
 
 // ProposeControlFrame implements executor.Replicator.
 func (n *Node) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error {

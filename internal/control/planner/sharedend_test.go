@@ -1,0 +1,38 @@
+package planner
+
+import (
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
+	"example.com/cascade/internal/model/topology"
+)
+
+func TestForcedFailoverBeforeForkNeedsTheOtherSide(t *testing.T) {
+	view := newReadySplit(t).withPhase(topology.SplitDone)
+	state, forkedAt := view.Child.Layout.Split, gtid.GTID{Epoch: 1, Sequence: 50}
+	state.Fork = &split.Fork{Split: state.Split, Last: forkedAt}
+	chosen := gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 40})
+	child := setCondition(view.Child, Down, listIDs(view.Child.Layout.ListNodes())...)
+	for confirmed, isAllowed := range map[string]bool{"v1": false, "home": true} {
+		forks := NewForkView([]Shard{view.Source, child}, 1)
+		warnings, err := forks.CheckSharedFrames(0, chosen.Last(), adminapi.Request{ConfirmStopped: []string{confirmed}})
+		if (err == nil) != isAllowed || (len(warnings) > 0) != isAllowed {
+			t.Errorf("confirm_stopped=%s: warnings=%q, error=%v; expected to be allowed with a warning: %t", confirmed, warnings, err, isAllowed)
+		}
+	}
+
+	survivor := child.Layout.ListNodes()[0].ID
+	child = changeHealth(reportFork(child, survivor, state.Split, forkedAt.Sequence), survivor, func(health *Health) {
+		health.Reachable, health.Status.History = true, gtid.Set{}.Extend(forkedAt).Extend(gtid.GTID{Epoch: state.ChildEpoch, Sequence: 90})
+	})
+	forks := NewForkView([]Shard{view.Source, child}, 1)
+	frames := forks.PlanSharedFrames(0, chosen)
+	if warnings, err := forks.CheckSharedFrames(0, frames.End, adminapi.Request{}); frames.End != forkedAt || err != nil || len(warnings) > 0 {
+		t.Errorf("frames=%+v, warnings=%q, error=%v; expected those up to gtid=%s", frames, warnings, err, forkedAt)
+	}
+	if layout := ReopenSplit(view.Source, child, frames).Layout; layout == nil || layout.Source == nil {
+		t.Errorf("layout=%+v; expected one that names the source", layout)
+	}
+}
