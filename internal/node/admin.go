@@ -36,6 +36,8 @@ func (h *Host) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
 	nodeapi.Register(mux, h)
 	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(h.serveRoute))
+	mux.HandleFunc("POST "+nodeapi.RouteFeedPath, h.serveRouteFeed)
+	mux.Handle("POST "+nodeapi.RouteSourcePath, jsonhttp.Handle(h.serveRouteSource))
 	mux.Handle("GET "+nodeapi.ViewPath, jsonhttp.Handle(h.serveView))
 	mux.Handle("POST "+nodeapi.ProbePath, jsonhttp.Handle(h.probePrimary))
 	mux.Handle("GET "+nodeapi.ClockPath, jsonhttp.Handle(h.serveClock))

@@ -34,7 +34,7 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerOther, callerChild}
 	case path == "/v1/status", path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
-	case path == nodeapi.ViewPath: // A member may read as much in the store.
+	case path == nodeapi.ViewPath, path == nodeapi.RouteFeedPath, path == nodeapi.RouteSourcePath: // A member may read as much in the store.
 		return []callerRole{callerMember}
 	case path == nodeapi.BackupPath: // A report lets payments expire.
 		return []callerRole{callerBackup, callerAdmin}

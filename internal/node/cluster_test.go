@@ -41,6 +41,7 @@ func openRuntime(t testing.TB, fileSystem vfs.FS, root, id string, dial network.
 	h := &Host{Options: Options{Cluster: &config.Cluster{ID: "test", Settings: settings}, NodeID: id, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}}
 	h.startedAt, h.routesKnown, h.limiter = time.Now(), make(chan struct{}), rate.NewLimiter(100<<20, catchUpBurstSize)
 	h.metrics, h.routes = newMetrics(h), discovery.NewTable("test", 0, nil)
+	h.routes.OnChange = h.handleRoutes
 	h.diskMetrics = newDiskMetrics(h.metrics.registry, &h.diskReport)
 	var err error
 	h.Network, err = network.New(network.Options{Dial: dial})
@@ -98,7 +99,7 @@ func (s *testShard) addVoter(disk vfs.FS, root, id string) {
 	v.ReplicaRuntime = openRuntime(s.t, errorfs.Wrap(disk, errorfs.InjectorFunc(v.interceptOperation)), root, id, func(ctx context.Context, address string) (net.Conn, error) {
 		return s.dial(ctx, v, address)
 	})
-	v.host.setRoutes(topology.NewRoutes(1))
+	v.host.routes.Swap(topology.NewRoutes(1))
 	v.host.records, v.shutDown = s, sync.OnceValue(func() error {
 		v.stop(nil)
 		return v.close()

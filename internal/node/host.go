@@ -69,9 +69,10 @@ type Host struct {
 
 	shardClock *shardclock.Clock
 
-	runtime atomic.Pointer[ReplicaRuntime] // the latest, possibly stopped
-	view    atomic.Pointer[topology.ShardView]
-	routes  *discovery.Table
+	runtime   atomic.Pointer[ReplicaRuntime] // the latest, possibly stopped
+	view      atomic.Pointer[topology.ShardView]
+	routes    *discovery.Table
+	routeFeed *discovery.Feed
 	// viewFilter decides which of the store's views become view.
 	viewFilter viewFilter
 	syncStall  syncStall

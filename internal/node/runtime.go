@@ -161,7 +161,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	r.server = server.New(server.Options{
 		NodeID: h.NodeID, Shard: h.spec.Shard, Executor: r.executor, Engine: d.engine, Log: d.log, Routes: h.routes.Load, Voters: &h.voters,
 		ReportUnreachable: r.reportUnreachable, Suspensions: r.suspensions, Channels: r.channels, LoadMeter: &h.loadMeter,
-		ClusterID: h.Cluster.ID, VerifyRoutes: h.routes.RequestVerification, GetConnectivity: h.getConnectivity,
+		ClusterID: h.Cluster.ID, VerifyRoutes: h.routeFeed.RequestVerification, GetConnectivity: h.getConnectivity,
 		Users: h.Cluster.Security.Users, AnonymousRole: h.Cluster.Security.AnonymousRole,
 		MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
 		GetTLSConfig: h.Network.NewServerTLS(tls.NoClientCert), Dial: h.Network.Dial,

@@ -72,9 +72,7 @@ func (h *Host) newVerifier(signerUnit string) lineage.Verifier {
 // answers they are those of the last run, so that a restart needs no controller.
 func (h *Host) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	routesFile, viewFile := newCacheFile[topology.Routes](h, routesFileName), newCacheFile[lineage.ViewFilter](h, viewFileName)
-	if routes := routesFile.load(); routes != nil {
-		h.setRoutes(routes)
-	}
+	h.startRouteFeed(ctx, goroutines, routesFile)
 	h.viewFilter.file = viewFile
 	if saved := viewFile.load(); saved != nil {
 		h.viewFilter.filter = *saved
@@ -84,12 +82,6 @@ func (h *Host) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() { recoveryFile.runWriter(ctx) })
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
-	goroutines.Go(func() {
-		h.store.WatchRoutes(ctx, h.routes.Load(), func(routes *topology.Routes) {
-			h.setRoutes(routes)
-			routesFile.save(routes)
-		})
-	})
 	views := make(chan topology.ShardView)
 	goroutines.Go(func() { h.offerStoreViews(views) })
 	goroutines.Go(func() { h.watchPeerViews(ctx) })
@@ -122,15 +114,6 @@ func (h *Host) offerStoreViews(views <-chan topology.ShardView) {
 		}
 	}
 }
-
-func (h *Host) setRoutes(routes *topology.Routes) {
-	if h.routes.Swap(routes) == nil {
-		close(h.routesKnown)
-	}
-	h.notifyViewChange()
-}
-
-func (h *Host) handleRoutes(routes *topology.Routes) { h.voters.Observe(routes, h.spec.Shard) }
 
 func (h *Host) notifyViewChange() {
 	if r := h.runtime.Load(); r != nil {

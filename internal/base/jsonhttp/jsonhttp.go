@@ -61,39 +61,60 @@ func IsRefusal(err error) bool {
 // Call sends request, unless it is nil, and decodes the response body.
 func Call[Response any](ctx context.Context, client *http.Client, method, url string, request any) (Response, error) {
 	var decoded Response
-	var body io.Reader
-	if request != nil {
-		encoded, err := json.Marshal(request)
-		if err != nil {
-			return decoded, fmt.Errorf("encode request for url=%s: %w", url, err)
-		}
-		body = bytes.NewReader(encoded)
-	}
-	httpRequest, err := http.NewRequestWithContext(ctx, method, url, body)
+	body, err := Open(ctx, client, method, url, request)
 	if err != nil {
 		return decoded, err
 	}
-	httpRequest.Header.Set("Content-Type", "application/json")
-	response, err := client.Do(httpRequest)
+	content, err := readBody(body, url)
 	if err != nil {
 		return decoded, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
-	if err != nil {
-		return decoded, fmt.Errorf("read response from url=%s: %w", url, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		failure := &Error{StatusCode: response.StatusCode}
-		if json.Unmarshal(content, failure) != nil || failure.Message == "" {
-			failure.Message = fmt.Sprintf("%s %s: %s: %.200s", method, url, response.Status, strings.TrimSpace(string(content)))
-		}
-		return decoded, failure
 	}
 	if err := json.Unmarshal(content, &decoded); err != nil {
 		return decoded, fmt.Errorf("decode response from url=%s: %w", url, err)
 	}
 	return decoded, nil
+}
+
+// Open is Call for a response that is a stream. The caller must close it.
+func Open(ctx context.Context, client *http.Client, method, url string, request any) (io.ReadCloser, error) {
+	var body io.Reader
+	if request != nil {
+		encoded, err := json.Marshal(request)
+		if err != nil {
+			return nil, fmt.Errorf("encode request for url=%s: %w", url, err)
+		}
+		body = bytes.NewReader(encoded)
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, method, url, body)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	content, err := readBody(response.Body, url)
+	if err != nil {
+		return nil, err
+	}
+	failure := &Error{StatusCode: response.StatusCode}
+	if json.Unmarshal(content, failure) != nil || failure.Message == "" {
+		failure.Message = fmt.Sprintf("%s %s: %s: %.200s", method, url, response.Status, strings.TrimSpace(string(content)))
+	}
+	return nil, failure
+}
+
+func readBody(body io.ReadCloser, url string) ([]byte, error) {
+	defer func() { _ = body.Close() }()
+	content, err := io.ReadAll(io.LimitReader(body, maxResponseSize))
+	if err != nil {
+		return nil, fmt.Errorf("read response from url=%s: %w", url, err)
+	}
+	return content, nil
 }
 
 // Handle adapts serve to an http.Handler. An error that does not wrap an

@@ -20,7 +20,7 @@
 //	control/shard_limit     a number above that of every child shard
 //	control/...             the controllers' leader, operations and events
 //
-// Every node watches its own shards/N/ and all of routes/. The routes repeat
+// Every node watches its own shards/N/, and two of each shard watch all of routes/. The routes repeat
 // only the parts of other records that change rarely, so a re-parent or an ack
 // set change is sent to one shard and not to the whole fleet.
 package metadata

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"example.com/cascade/internal/base/network"
@@ -64,13 +65,20 @@ func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onC
 				}
 			}
 		}
-		s.shardCount.Store(int32(len(next.Shards)))
+		s.SetShardCount(len(next.Shards))
+		next.Revision = changes.header.Revision
+		if !changes.isComplete && len(changes.entries) > 0 { // A member that catches up sends old events under its newest header.
+			next.Revision = changes.entries[len(changes.entries)-1].ModRevision
+		}
 		if current = next; len(current.Shards) > 0 {
 			onChange(current)
 		}
 		return nil
 	})
 }
+
+// SetShardCount tells a node that does not watch the routes how large the fleet is, which paces the probes of its watches.
+func (s *Store) SetShardCount(count int) { s.shardCount.Store(int32(count)) }
 
 func (s *Store) isClusterRecord(entry *mvccpb.KeyValue) bool {
 	return string(entry.Key) == s.prefix+clusterKey
@@ -103,7 +111,8 @@ func updateRoute(r *topology.ShardRoute, name string, entry *mvccpb.KeyValue) (e
 		r.SetPrimary(route.Epoch, route.Primary)
 	case nodesName:
 		var nodes []routedNode
-		if len(entry.Value) > 0 { // A canceled split deletes the key.
+		if r.NodesHash = 0; len(entry.Value) > 0 { // A canceled split deletes the key.
+			r.NodesHash = xxh3.Hash(entry.Value) | 1
 			entry.Value, err = s2.Decode(nil, entry.Value)
 			err = cmp.Or(err, decode(entry, &nodes))
 		}

@@ -18,6 +18,8 @@ type Routes struct {
 	Shards []ShardRoute
 	// Slots is nil if there are no Shards.
 	Slots *hashslot.Map
+	// Revision is the store's. It is 0 in routes from the cache file.
+	Revision int64
 }
 
 // ShardRoute says which nodes serve one shard.
@@ -29,6 +31,8 @@ type ShardRoute struct {
 	PreviousPrimary string
 	// Nodes holds every member, the primary included, sorted by ID.
 	Nodes []NodeSpec
+	// NodesHash identifies Nodes and Admissions. It is 0 if the store has not listed them.
+	NodesHash uint64 `json:",omitempty"`
 	// Unavailable lists the members that the controller finds unable to serve reads.
 	Unavailable []string
 	// Admissions has the members of which some certificates are revoked, by ID.
@@ -40,12 +44,12 @@ type ShardRoute struct {
 // NewRoutes returns routes with the slots split evenly over shardCount shards
 // that have no members yet.
 func NewRoutes(shardCount int) *Routes {
-	return &Routes{make([]ShardRoute, shardCount), hashslot.NewEvenMap(shardCount)}
+	return &Routes{Shards: make([]ShardRoute, shardCount), Slots: hashslot.NewEvenMap(shardCount)}
 }
 
 // Clone returns a copy whose elements of Shards may be replaced.
 func (r *Routes) Clone() *Routes {
-	return &Routes{slices.Clone(r.Shards), r.Slots}
+	return &Routes{slices.Clone(r.Shards), r.Slots, r.Revision}
 }
 
 // AddShard extends the Shards of a clone, if necessary, and returns the element of shard.

@@ -1,8 +1,8 @@
-// Package discovery keeps a node's routes to the other shards current without the store.
+// Package discovery keeps a node's routes to the other shards current, also without the store.
 //
 // Voters elect a primary by themselves and tell the store afterwards, if they
 // can. A node cannot know whether the store's routes are stale, so whenever it
-// gives them to a client it also verifies them with a voter of each shard.
+// gives them to a client it also has them verified with a voter of each shard.
 package discovery
 
 import (
@@ -49,6 +49,10 @@ type Table struct {
 	shards map[int]*remoteShard
 	// splits holds the ranges of the forks in the node's own log, by child.
 	splits map[int]hashslot.Ranges
+	// forwardedAnswers has the answers that each of the node's sources has received.
+	forwardedAnswers []map[int]nodeapi.Route
+	// changed is closed when the node itself has read the store or received an answer.
+	changed chan struct{}
 }
 
 type remoteShard struct {
@@ -62,19 +66,50 @@ type remoteShard struct {
 
 // NewTable returns the Table of a node in ownShard, which it never queries.
 func NewTable(clusterID string, ownShard int, query QueryFunc) *Table {
-	return &Table{clusterID: clusterID, ownShard: ownShard, query: query, requests: wakeup.New(), shards: map[int]*remoteShard{}, splits: map[int]hashslot.Ranges{}}
+	return &Table{clusterID: clusterID, ownShard: ownShard, query: query, requests: wakeup.New(), shards: map[int]*remoteShard{}, splits: map[int]hashslot.Ranges{}, changed: make(chan struct{})}
 }
 
 // Load returns the newest routes known, or nil before the first Swap.
 func (t *Table) Load() *topology.Routes { return t.merged.Load() }
 
-// Swap records the store's routes, and returns its previous ones.
-func (t *Table) Swap(stored *topology.Routes) (previous *topology.Routes) {
+// Swap records the store's routes.
+func (t *Table) Swap(stored *topology.Routes) { t.swapWithAnswers(stored, nil) }
+
+func (t *Table) swapWithAnswers(stored *topology.Routes, forwardedAnswers []map[int]nodeapi.Route) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous, t.stored = t.stored, stored
+	t.stored, t.forwardedAnswers = stored, forwardedAnswers
 	t.mergeLocked()
-	return previous
+}
+
+// listAnswers returns those to the node's own queries, by shard.
+func (t *Table) listAnswers() map[int]nodeapi.Route {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	answers := map[int]nodeapi.Route{}
+	for index, remote := range t.shards {
+		if remote.route.IsCurrent {
+			answers[index] = remote.route
+		}
+	}
+	return answers
+}
+
+func (t *Table) watchChanges() <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.changed
+}
+
+func (t *Table) notifyWatchers() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.notifyWatchersLocked()
+}
+
+func (t *Table) notifyWatchersLocked() {
+	close(t.changed)
+	t.changed = make(chan struct{})
 }
 
 // ObserveForks takes the forks that the node's own log has committed. Load reflects them on return.
@@ -112,6 +147,13 @@ func (t *Table) mergeLocked() {
 	for index := range merged.Shards {
 		if remote := t.shards[index]; remote != nil {
 			applyAnswer(merged, remote.route)
+		}
+	}
+	for _, answers := range t.forwardedAnswers {
+		for index, answer := range answers {
+			if index < len(merged.Shards) {
+				applyAnswer(merged, answer)
+			}
 		}
 	}
 	// Until a child publishes its primary, a voter holds its clients' requests or redirects them.
@@ -210,5 +252,6 @@ func (t *Table) verifyShard(ctx context.Context, index int, remote *remoteShard,
 	if remote.hasFailed = err != nil; err == nil && !reflect.DeepEqual(route, remote.route) {
 		remote.route = route
 		t.mergeLocked()
+		t.notifyWatchersLocked()
 	}
 }
