@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -62,8 +63,13 @@ func sumMetrics(b *testing.B, cluster *devcluster.Cluster, kind devcluster.Kind)
 		if process.Kind != kind || process.State != devcluster.StateRunning {
 			continue
 		}
-		response, err := cluster.Network.HTTPClient().Get(cluster.Network.URL(addresses[process.ID]) + "/metrics") //nolint:noctx // The benchmark's timeout ends it.
+		request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, cluster.Network.URL(addresses[process.ID])+"/metrics", nil)
 		requireNoError(b, err)
+		request.SetBasicAuth(config.DefaultOperator, cluster.ReadPassword(config.DefaultOperator))
+		response, err := cluster.Network.HTTPClient().Do(request)
+		if requireNoError(b, err); response.StatusCode != http.StatusOK {
+			b.Fatalf("the metrics of process=%s have status=%s", process.ID, response.Status)
+		}
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 			line := lines.Text()
 			if value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64); err == nil {

@@ -41,6 +41,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(topolog
 // after each change of them, until ctx ends. lastKnown may be nil.
 func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onChange func(*topology.Routes)) {
 	current := cmp.Or(lastKnown, &topology.Routes{})
+	defer s.watchErrors.Delete(s.prefix + routesPrefix) // A node ends this watch once a voter passes it the routes.
 	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
 		next := current.Clone()
 		if index := slices.IndexFunc(changes.entries, s.isClusterRecord); index >= 0 {

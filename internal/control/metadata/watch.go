@@ -51,7 +51,6 @@ type watcher struct {
 // order, until ctx ends.
 func (s *Store) watch(ctx context.Context, prefix string, apply func(update) error) {
 	w := watcher{store: s, prefix: prefix, apply: apply, keyRevisions: make(map[string]int64)}
-	defer s.watchErrors.Delete(prefix)
 	for failureCount := 0; ; failureCount++ {
 		err := w.synchronize(ctx)
 		s.watchErrors.Store(prefix, err)

@@ -185,7 +185,7 @@ func (s *Stream) run() {
 		if rejection, ok := errors.AsType[*RejectionError](err); ok {
 			s.queue.finishEach(func(request *Request) { request.recordReply(rejection.Reply) })
 		}
-		if hasMoved := s.handOverMovedRequests(); keepsLink(err) || hasMoved && hasSucceeded { // The primary works, and a probe would cost the requests another round trip.
+		if s.handOverMovedRequests() || keepsLink(err) { // The primary works, and a probe would cost the requests another round trip.
 			failedRoute, delay = nil, 0
 			continue
 		}

@@ -48,6 +48,8 @@ type State struct {
 	HasLargeRequests bool
 	// LacksSubscriptions makes the nodes refuse CASCADE.ROUTES, as release 0.4.0 does.
 	LacksSubscriptions bool
+	// ClosesVoterConnections makes each voter close a connection in place of a reply.
+	ClosesVoterConnections bool
 	// DialDelay is the time that connecting takes.
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
@@ -201,7 +203,12 @@ func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan
 		} else {
 			reply = c.answer(address, command.arguments, handle)
 		}
-		if c.Update(func(state *State) { isPaused = state.IsPaused[address] }); reply == StaySilent || isPaused {
+		if c.Update(func(state *State) {
+			isPaused = state.IsPaused[address]
+			if state.ClosesVoterConnections && strings.HasPrefix(address, "voter") {
+				reply = CloseConnection
+			}
+		}); reply == StaySilent || isPaused {
 			<-c.ctx.Done()
 			return
 		}
