@@ -68,6 +68,9 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [One owner for how a request runs](serving-structure.md)
 - [Bounding a gateway's connections to a node](gateway-connections.md)
 - [Slot ownership as data](slot-map.md)
+- [Clients across a split](clients-across-a-split.md)
+- [What 1,000 gateways cost a fleet](route-subscription.md)
+- [Routes for every node, without shards times nodes](route-distribution.md)
 - [Replies that wait for another shard](deferred-replies.md)
 
 ## Storage and backups

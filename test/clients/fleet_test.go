@@ -4,6 +4,7 @@ package clients
 
 import (
 	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -90,8 +91,8 @@ func reportNodeLoad(b *testing.B, cluster *devcluster.Cluster, phase string) {
 	b.ReportMetric(after["cascade_client_connections"], phase+"-connections")
 }
 
-// BenchmarkIdleGateways measures the nodes with and without gateways that have used every shard: healthy, and with every voter dead.
-func BenchmarkIdleGateways(b *testing.B) {
+// BenchmarkGatewayFleet measures the nodes with and without gateways that have used every shard: idle, and with every voter dead while all shards get requests.
+func BenchmarkGatewayFleet(b *testing.B) {
 	cluster := startFleet(b)
 	reportNodeLoad(b, cluster, "alone")
 	keys, slots := map[int]string{}, hashslot.NewEvenMap(*fleetShardCount)
@@ -100,6 +101,7 @@ func BenchmarkIdleGateways(b *testing.B) {
 	}
 	files := network.NewFiles(cluster.Config.Security.TLSDirectory, cluster.Config.Nodes[0].ID)
 	var stopGateways []func() error
+	var users []*redis.Client
 	for range *fleetGatewayCount {
 		addresses := cluster.ListClientAddresses()
 		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
@@ -109,20 +111,35 @@ func BenchmarkIdleGateways(b *testing.B) {
 		for _, key := range keys {
 			_ = user.Exists(b.Context(), key).Err() // A timeout on a busy machine opens the connections too.
 		}
-		requireNoError(b, user.Close())
+		defer user.Close()
+		users = append(users, user)
 	}
 	time.Sleep(*fleetInterval)
 	reportNodeLoad(b, cluster, "idle")
 	requireNoError(b, cluster.Kill("home"))
+	failing, stopRequests := context.WithCancel(b.Context())
+	defer stopRequests()
+	for _, user := range users {
+		go func() {
+			for ; failing.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				pipeline := user.Pipeline()
+				for _, key := range keys {
+					pipeline.Exists(failing, key)
+				}
+				_, _ = pipeline.Exec(failing) // No shard has a primary.
+			}
+		}()
+	}
 	reportNodeLoad(b, cluster, "outage-start")
 	reportNodeLoad(b, cluster, "outage")
+	stopRequests()
 	for _, stop := range stopGateways {
 		requireNoError(b, stop())
 	}
 	reportNodeLoad(b, cluster, "outage-alone")
 }
 
-// BenchmarkRouteUpdates counts the store's watch events for a zone's drain, and the descriptors that CLUSTER SLOTS on every node adds.
+// BenchmarkRouteUpdates counts the store's watch events for a zone's drain, and the descriptors that CLUSTER SHARDS on every node adds.
 func BenchmarkRouteUpdates(b *testing.B) {
 	cluster := startFleet(b)
 	time.Sleep(*fleetInterval)
@@ -136,7 +153,7 @@ func BenchmarkRouteUpdates(b *testing.B) {
 	before := sumMetrics(b, cluster, devcluster.KindNode)[descriptorMetric]
 	for _, address := range cluster.ListClientAddresses() {
 		user := redis.NewClient(&redis.Options{Addr: address, Username: config.DefaultUser, Password: cluster.ReadPassword(config.DefaultUser), TLSConfig: cluster.NewClientTLS()})
-		requireNoError(b, user.ClusterSlots(b.Context()).Err())
+		requireNoError(b, user.ClusterShards(b.Context()).Err())
 		requireNoError(b, user.Close())
 	}
 	time.Sleep(*fleetInterval)

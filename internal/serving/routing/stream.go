@@ -33,6 +33,11 @@ var (
 	errReplaced       = errors.New("the primary was replaced")
 )
 
+// unreachableError ends an attempt whose link has not opened.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() error { return e.error }
+
 // StreamOptions configures a Stream.
 type StreamOptions struct {
 	Identity Identity
@@ -178,6 +183,7 @@ func (s *Stream) run() {
 	defer s.shard.sessions.release(s.links.options.Identity.User, &s.queue)
 	defer s.abandonAll()
 	var failedRoute *route
+	var backoff redialBackoff
 	for delay := time.Duration(0); s.queue.waitForRequests(s.ctx); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		route, changed := s.shard.route.Load(), s.shard.watchChanges()
 		err := s.runAttempt(route, route == failedRoute)
@@ -190,11 +196,15 @@ func (s *Stream) run() {
 			continue
 		}
 		if hasSucceeded || route != failedRoute {
-			failedRoute, delay = route, 0
+			failedRoute, delay, backoff = route, 0, redialBackoff{}
 			continue
 		}
 		if delay == maxRetryDelay {
 			s.shard.RequestRefresh()
+			// The watch of the primary ends this wait as soon as that accepts connections again.
+			if delay = addJitter(delay); s.shard.getChild != nil && errors.As(err, new(unreachableError)) && !errors.As(err, new(*RejectionError)) {
+				delay = backoff.recordFailure()
+			}
 		}
 		select {
 		case <-route.replaced:
@@ -229,7 +239,7 @@ func (s *Stream) runAttempt(route *route, hasFailed bool) error {
 	select {
 	case <-primary.opened:
 	case <-primary.ctx.Done():
-		return context.Cause(primary.ctx)
+		return unreachableError{context.Cause(primary.ctx)}
 	}
 	probeKey := ""
 	if hasFailed {
