@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/hashslot"
@@ -180,4 +181,33 @@ func TestChildShardMovesAndFailsOverToAnotherRegion(t *testing.T) {
 	h.expectSlots("0-8191", "8192-16383")
 	h.expectKey(lowKey)
 	h.expectKey(highKey)
+}
+
+// The source's distant nodes lack the fork, and the child's have it.
+func TestRegionFailoverKeepsForkThatSourceHasLost(t *testing.T) {
+	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
+	h.writeKey(lowKey)
+	h.run("verify")
+	var distantIDs []string
+	for _, node := range h.Config.Nodes {
+		if node.Region != "home" {
+			distantIDs = append(distantIDs, node.ID)
+		}
+	}
+	h.check(h.Kill(distantIDs...))
+	h.run("split-shard 0 --slots 8192-16383")
+	h.writeKey(highKey)
+	h.run("verify 1")
+	h.check(h.PowerLoss("home"))
+	h.check(h.StartProcesses(distantIDs...))
+	for _, id := range distantIDs {
+		h.waitForNode(id, "has opened its log", func(status nodeapi.NodeStatus) bool { return status.History.Last().Sequence > 0 })
+	}
+	h.run(failoverToEast)
+	h.expectPrimaries("east", "standby1")
+	h.expectSlots("0-8191", "8192-16383")
+	h.expectKey(lowKey)
+	h.expectKey(highKey)
+	h.waitForStatus(func(status adminapi.Status) bool { return len(status.Splits) == 0 })
+	h.waitForNode(h.getShard(0).Primary, "excludes the moved slots", func(status nodeapi.NodeStatus) bool { return status.Ownership.Excludes(15495) })
 }
