@@ -55,6 +55,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The change feed](change-feed.md)
 - [A write carries its identity and its conditions](write-contract.md)
 - [Payments between shards: one channel for each pair of shards](channels.md)
+- [Payments across a split](payments-across-splits.md)
 - [Reconciling payments between shards](reconcile.md)
 
 ## Clients and the gateway

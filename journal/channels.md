@@ -20,8 +20,7 @@ Both ran on two shards of a busy machine, three times each, with 200,000 tags a 
 read and one write of the pair's head on each side, so it is a lower bound on the work, although it does not prefetch those reads. It never reached 40,000/s on both shards together, at which the first had cores to spare.
 Nearly every payment is the first of its pair, so it leaves two heads for ever.
 
-Its one advantage is that channels would move with their slots. For a split, heads, chunks and records therefore name both shards of their channel, and a destination
-decides no entry whose slot it does not own. What a child does with inherited unsettled entries is not built. The simplest way is to settle all entries that name the moved slots before the fork.
+Its one advantage is that channels would move with their slots. [Payments across a split](payments-across-splits.md) do without that.
 
 ## Where the entries live
 
@@ -69,9 +68,12 @@ The first design assumed that a forced failover only shortens one end of a chann
 
 Reversing the destination's entries, instead of displacing the source's, would have needed no new numbers. But it takes money from payees who were told of it, and the second delivery could be rejected.
 
-**A limit.** If a destination's old voters keep running after a false `--confirm-stopped`, a source can settle outcomes of both histories. It has no way to know which the operator has chosen until it hears from the new one.
-If the source's old voters run too, each new primary can talk to the other shard's old one. In seed 245 of `TestGroupLossSeeds`, the new source refunded a group that the old destination had rejected, and the old source released it to the new destination.
-Each new primary saw a run in which only its own shard had a forced failover, so neither could act otherwise. An exception in the simulator's count check was tried and dropped: the repair then debits the refunded group again, which is an open issue and no such limit.
+**Two false confirmations.** If the old voters of both shards keep running after a false `--confirm-stopped`, each new primary can talk to the other shard's old one. In seed 245 of `TestGroupLossSeeds`,
+the new source refunded a group that the old destination had rejected, and the old source released it to the new destination. This journal had called that a limit, because each new primary saw only its own forced failover.
+That was wrong: both recoveries pass through one store, so the later one can know of the earlier one. A primary now ignores a history that its routes show to be replaced, and everything while its routes lack its own recovery (X10).
+One of the two exchanges can still happen, and is an ordinary loss. The simulator's exemptions for that seed and for diverged channels are gone. Each half of the rule has a mutant.
+
+Letting the repair reverse the credit was the alternative. It would have kept the decline, but only after a payee had been shown money of a declined payment.
 
 ## Blocked amounts and expiry
 
@@ -79,7 +81,11 @@ A reviewer (a model) found that `ok` and a decline were given while the credit o
 A tester found that a released group's records could expire, because its credits' chunk had only the sequence of the release. Each group now has an element under the sequence of its debits.
 
 The same tester found that a journal expired while its channel waited for a repair. Holding expiry only for a stopped channel would not do, because the other shard is usually down before that.
-Ages now count from the last time at which all of a shard's channels agreed.
+Ages now count from the last time at which all of a shard's channels agreed. That rule has moved into the dispatcher, and `TestRetentionLossSeeds` runs it. Its oracle notes when each shard last heard from a lost history.
+In 13 of 100 seeds a journal still expired, rightly: with a retention of seconds, the lost writes spanned more than that.
+
+A settled credit could be blocked again after a forced failover, while retries said `ok`. Receipts already listed it, but the source read that list only for entries that it was settling, and did not know a settled entry's group.
+Receipts now name the group, and the source compares the whole list. A child gets the lists of its ancestors' channels too.
 
 ## Replies that do not depend on placement
 

@@ -58,6 +58,8 @@ type Receipt struct {
 	RejectionHash uint64
 	// Blocked lists, in ascending order, the accepted entries whose amounts their accounts cannot take yet.
 	Blocked []BlockedEntry
+	// InheritedBlocked is the same for the other channels to this shard or its ancestors, if either end is the child of a split.
+	InheritedBlocked []InheritedEntry `cbor:",omitempty"`
 	// Splits holds the slots that the destination has given to each child, if a rejection has ReasonMoved.
 	Splits map[int]hashslot.Ranges `cbor:",omitempty"`
 	// CreditedAt follows every other credit up to Applied.
@@ -68,6 +70,12 @@ type Receipt struct {
 
 // BlockedEntry has the number and the Group of an entry.
 type BlockedEntry struct{ Number, Group uint64 }
+
+// InheritedEntry is a blocked entry of the channel ID.
+type InheritedEntry struct {
+	ID
+	BlockedEntry
+}
 
 // IsBlocked reports whether Blocked lists the entry number.
 func (r *Receipt) IsBlocked(number uint64) bool {

@@ -3,6 +3,8 @@ package command
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
+	"math"
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
@@ -48,25 +50,73 @@ func (e *execution) updateBlockedCredits(head *channel.Outbound, receipt *channe
 	if head.LastBlocked == 0 && len(receipt.Blocked) == 0 {
 		return nil
 	}
-	addCount := func(entry channel.BlockedEntry, change int) error {
-		if entry.Group != 0 {
-			return e.addBlockedCount(newGroupRoute(entry.Group), change)
-		}
-		return e.addBlockedCount(paymentRoute{head.ID, entry.Number}, change)
-	}
 	known, _, err := e.listNumbered(prefixBlockedLeg, head.ID, receipt.Applied.Number)
 	isKnown := map[uint64]bool{}
 	for _, entry := range known {
 		if isKnown[entry.Number] = true; !receipt.IsBlocked(entry.Number) && !isOvertaken {
 			e.transaction.DeleteElement(appendNumberedKey(nil, prefixBlockedLeg, head.ID, entry.Number))
-			head.CreditedAt, err = receipt.CreditedAt, cmp.Or(err, addCount(entry, -1))
+			head.CreditedAt, err = receipt.CreditedAt, cmp.Or(err, e.addRemoteBlockedCount(head.ID, entry, -1))
 		}
 	}
 	for _, entry := range receipt.Blocked {
 		if !isKnown[entry.Number] && (!isOvertaken || entry.Number > head.Settled.Number) {
 			e.putElement(appendNumberedKey(nil, prefixBlockedLeg, head.ID, entry.Number), appendUvarints(nil, entry.Group))
-			head.LastBlocked, err = max(head.LastBlocked, entry.Number), cmp.Or(err, addCount(entry, 1))
+			head.LastBlocked, err = max(head.LastBlocked, entry.Number), cmp.Or(err, e.addRemoteBlockedCount(head.ID, entry, 1))
 		}
+	}
+	return err
+}
+
+func (e *execution) addRemoteBlockedCount(id channel.ID, entry channel.BlockedEntry, change int) error {
+	if entry.Group != 0 {
+		return e.addBlockedCount(newGroupRoute(entry.Group), change)
+	}
+	return e.addBlockedCount(paymentRoute{id, entry.Number}, change)
+}
+
+// listInheritedBlocked returns Receipt.InheritedBlocked for the channel own.
+func (e *execution) listInheritedBlocked(own channel.ID) (blocked []channel.InheritedEntry, err error) {
+	if held, err := readHeld(e.reader, e.shard); err != nil || held.BlockedCount == 0 {
+		return nil, err
+	}
+	heads, err := listHeads(e.reader, prefixInbound, decodeInbound)
+	for index := 0; index < len(heads) && err == nil; index++ {
+		if head := &heads[index]; head.LastBlocked != 0 && head.Source <= own.Source && head.ID != own {
+			var entries []channel.BlockedEntry
+			entries, err = e.listBlockedCredits(head)
+			for _, entry := range entries {
+				blocked = append(blocked, channel.InheritedEntry{ID: head.ID, BlockedEntry: entry})
+			}
+		}
+	}
+	return blocked, err
+}
+
+// updateInheritedBlocked is updateBlockedCredits for the entries that an ancestor of either end has carried, and this log has settled.
+func (e *execution) updateInheritedBlocked(head *channel.Outbound, receipt *channel.Receipt, isOvertaken bool) (err error) {
+	if isOvertaken || head.LastBlocked == 0 && len(receipt.InheritedBlocked) == 0 {
+		return nil
+	}
+	prefix, known := appendNumberedKey(nil, prefixBlockedLeg, head.ID, math.MaxUint64), map[string]uint64{}
+	err = e.reader.IterateElements(prefix, append(slices.Clone(prefix), 0xff), false, func(key, value []byte) bool {
+		known[string(key)], _ = binary.Uvarint(value)
+		return true
+	})
+	for _, entry := range receipt.InheritedBlocked {
+		key := binary.BigEndian.AppendUint64(appendChannelID(slices.Clone(prefix), entry.ID), entry.Number)
+		carrier, readErr := readOutbound(e.reader, entry.ID)
+		if _, isKnown := known[string(key)]; !isKnown && entry.Number <= carrier.Settled.Number {
+			e.putElement(key, appendUvarints(nil, entry.Group))
+			head.LastBlocked, err = max(head.LastBlocked, 1), cmp.Or(err, e.addRemoteBlockedCount(entry.ID, entry.BlockedEntry, 1))
+		}
+		err = cmp.Or(err, readErr)
+		delete(known, string(key))
+	}
+	for _, key := range slices.Sorted(maps.Keys(known)) {
+		route := []byte(key[len(prefix):])
+		e.transaction.DeleteElement([]byte(key))
+		entry := channel.BlockedEntry{Number: binary.BigEndian.Uint64(route[channelIDSize:]), Group: known[key]}
+		head.CreditedAt, err = receipt.CreditedAt, cmp.Or(err, e.addRemoteBlockedCount(decodeChannelID(route), entry, -1))
 	}
 	return err
 }

@@ -170,6 +170,9 @@ func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (re
 	if head.LastBlocked != 0 && err == nil {
 		receipt.Blocked, err = e.listBlockedCredits(head)
 	}
+	if err == nil && e.primary.getSplits().isChild(max(head.Source, head.Destination)) {
+		receipt.InheritedBlocked, err = e.listInheritedBlocked(head.ID)
+	}
 	receipt.CreditedAt = e.getLatestGTID()
 	return receipt, err
 }

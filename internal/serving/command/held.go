@@ -17,6 +17,7 @@ import (
 //	count:   prefixBlockedRoute, channel, number (8 bytes) -> the blocked amounts of that route (uvarint)
 //	credit:  prefixBlockedCredit, channel, number (8 bytes) -> on the destination, the entry's group (uvarint) and the route of its amount
 //	remote:  prefixBlockedLeg, channel, number (8 bytes) -> on the source, the group of an entry that its destination has blocked (uvarint)
+//	         For an inherited entry the number is all ones, and its own channel and number follow.
 
 var heldKey = []byte{prefixHeld}
 

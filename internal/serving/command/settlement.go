@@ -53,7 +53,7 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch || head.CreditedAt.Compare(receipt.ReplayedAt) < 0 {
 			head.CreditedAt = receipt.CreditedAt // The earlier epoch may be lost, and its credits replayed.
 		}
-		err = cmp.Or(e.updateBlockedCredits(head, receipt, isOvertaken), e.settleEntries(head, receipt, mayWriteKeys, result))
+		err = cmp.Or(e.updateBlockedCredits(head, receipt, isOvertaken), e.updateInheritedBlocked(head, receipt, isOvertaken), e.settleEntries(head, receipt, mayWriteKeys, result))
 	}
 	if *head != stored {
 		e.putOutbound(head)

@@ -371,22 +371,26 @@ func TestSplitIsRefusedWhileACreditIsBlocked(t *testing.T) {
 }
 
 func TestCreditThatAForcedFailoverBlocksAgainIsPending(t *testing.T) {
-	c := newCluster(t)
-	group, lone := c.blockCredit(), "TRANSFER {0}p {0}a {1}a 4"
-	forceFailover := c.saveShard(1)
-	c.expect("SET {1}a 100", "+OK")
-	c.run(12 * time.Second)
-	c.expect(group, "*3 ok ...")
-	c.expect(lone, "*3 ok @0 @1")
-	c.run(time.Second)
-	forceFailover()
-	c.repairAll([]int{0, 1})
-	c.expect(group, "*3 pending @0 *0")
-	c.expect(lone, "*2 pending @0")
-	c.expect("HGET {0}p status", "pending")
-	c.expect("SET {1}a 100", "+OK")
-	c.run(12 * time.Second)
-	c.expect(group, "*3 ok ...")
-	c.expect(lone, "*3 duplicate @0 @1")
-	c.expectBalances(93, 100, 105, 102)
+	for _, splitTags := range [][]string{nil, {"{0}"}} {
+		c := newCluster(t)
+		group, lone := c.blockCredit(), "TRANSFER {0}p {0}a {1}a 4"
+		forceFailover := c.saveShard(1)
+		c.expect("SET {1}a 100", "+OK")
+		c.run(12 * time.Second)
+		c.expect(group, "*3 ok ...")
+		c.expect(lone, "*3 ok @0 @1")
+		c.run(time.Second)
+		c.split(splitTags...)
+		c.publishSplits()
+		forceFailover()
+		c.repairAll([]int{0, 1, 3})
+		c.expect(group, "*3 pending ...")
+		c.expect(lone, "*2 pending ...")
+		c.expect("HGET {0}p status", "pending")
+		c.expect("SET {1}a 100", "+OK")
+		c.run(12 * time.Second)
+		c.expect(group, "*3 ok ...")
+		c.expect(lone, "*3 duplicate ...")
+		c.expectBalances(93, 100, 105, 102)
+	}
 }

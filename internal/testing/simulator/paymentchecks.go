@@ -218,10 +218,10 @@ func (l *ledger) checkReply(p *payment, r reply) {
 	}
 }
 
-// couldKnowOfBlock reports whether the payer's shard has sent the leg itself, and before sentAt has had a receipt from the present history of the payee's.
+// couldKnowOfBlock reports whether the payer's shard has had, before sentAt, a receipt from the present history of the payee's.
 func (l *ledger) couldKnowOfBlock(moved *leg, sentAt time.Duration) bool {
 	source := l.slots.GetKeyOwner(moved.from.key)
-	return l.getMovements(moved).debits[0].shardIndex == source && !slices.ContainsFunc(l.listOwners(moved.to.key), func(destination int) bool {
+	return !slices.ContainsFunc(l.listOwners(moved.to.key), func(destination int) bool {
 		for heard, heardAt := range l.firstReceiptAt {
 			if heard.shardIndex == source && heard.senderIndex == destination && heard.senderEpoch >= l.shards[destination].checker.firstEpoch && heardAt+settlementLag < sentAt {
 				return false
