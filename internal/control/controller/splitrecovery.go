@@ -20,7 +20,7 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 	})
 	view := planner.NewForkView(append(every, shards...), c.Cluster.ShardCount)
 	return c.planEachStep(ctx, request, steps, shards, func(_ *controller, ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
-		if view.IsUnforkedChild(shard.ID) {
+		if view.LacksSlots(shard.ID, request) {
 			return planWithdrawal(request, step, shard)
 		}
 		step.Forks = view.ListForksOf(shard.ID)

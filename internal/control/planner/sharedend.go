@@ -36,7 +36,7 @@ func (v ForkView) PlanSharedFrames(shardID int, chosen gtid.Set) (plan adminapi.
 }
 
 // CheckSharedFrames refuses a forced failover of shardID whose history ends at last, with the result of PlanSharedFrames, if that precedes
-// a fork and voters of the other side may come back with more. It returns a warning for each side of which request confirms the loss.
+// a fork and voters of the other side may come back with more. It returns a warning for each other side that may keep more all the same.
 func (v ForkView) CheckSharedFrames(shardID int, last gtid.GTID, request adminapi.Request) (warnings []string, err error) {
 	for _, requested := range v.listRequestedSplits() {
 		fork := FindFork(v.forks, requested.Child)
@@ -49,7 +49,10 @@ func (v ForkView) CheckSharedFrames(shardID int, last gtid.GTID, request adminap
 			return nil, fmt.Errorf("no reachable node has all the transactions that this shard shares with shard=%d from before their split; start its voters=%v, "+
 				"or if they are lost too, add their zones or region to --confirm-stopped", other.ID, listIDs(unconfirmed))
 		}
-		if len(other.listUnconfirmedVoters(nil)) > 0 {
+		if slices.ContainsFunc(other.listReachableLogs(), func(status shard.Status) bool { return last.Compare(findSharedEnd(requested, status)) < 0 }) {
+			warnings = append(warnings, fmt.Sprintf("warning: shard %d keeps transactions from before the split that this shard cannot take from its logs; "+
+				"a payment between the two shards in those transactions keeps only one half", other.ID))
+		} else if len(other.listUnconfirmedVoters(nil)) > 0 {
 			warnings = append(warnings, fmt.Sprintf("warning: the lost voters of shard %d may have more transactions from before the split; "+
 				"force a failover of that shard too before any of them starts", other.ID))
 		}

@@ -9,6 +9,18 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
+func TestChildIsNotRecoveredByUncommittedFork(t *testing.T) {
+	view := newReadySplit(t).withPhase(topology.SplitForking)
+	source := setCondition(view.Source, Down, view.Source.Record.Primary)
+	for commit, expected := range map[gtid.Sequence]bool{49: true, 50: false} {
+		source = changeHealth(reportFork(source, "v2", view.Child.Layout.Split.Split, 50), "v2", func(health *Health) { health.Status.Commit = commit })
+		forks := NewForkView([]Shard{source, view.Child}, 1)
+		if actual := forks.LacksSlots(1, adminapi.Request{Shard: new(1)}); actual != expected || len(forks.ListForksOf(0)) != 1 {
+			t.Errorf("commit=%d: lacks_slots=%t, forks=%+v; expected %t, and the fork for the source's recovery", commit, actual, forks.ListForksOf(0), expected)
+		}
+	}
+}
+
 func TestForcedFailoverBeforeForkNeedsTheOtherSide(t *testing.T) {
 	view := newReadySplit(t).withPhase(topology.SplitDone)
 	state, forkedAt := view.Child.Layout.Split, gtid.GTID{Epoch: 1, Sequence: 50}

@@ -50,6 +50,13 @@ func (v ForkView) IsUnforkedChild(shardID int) bool {
 	return shardID >= v.initialShardCount && FindFork(v.forks, shardID) == nil
 }
 
+// LacksSlots reports whether request must not recover shardID, a child, as the owner of its slots. A source that elects by itself
+// may still discard an uncommitted fork. That counts only if the store has lost the split, and request recovers the source too.
+func (v ForkView) LacksSlots(shardID int, request adminapi.Request) bool {
+	isCommitted := shardID < v.initialShardCount || FindFork(ListForks(v.shards), shardID) != nil
+	return v.IsUnforkedChild(shardID) || !isCommitted && (request.Shard != nil || v.findShard(shardID).IsStoreCurrent())
+}
+
 // DescribeSplitsOf lists what a forced failover of source does to its unfinished splits. It refuses if a child
 // may have forked with slots that nobody reachable knows, and the request does not confirm that its voters are stopped.
 func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (lines []string, err error) {

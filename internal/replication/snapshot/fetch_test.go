@@ -252,7 +252,7 @@ func TestDonorLimitsAndExpiresSessions(t *testing.T) {
 }
 
 func TestReadLog(t *testing.T) {
-	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{GetChildLimit: func(shard string) (gtid.Sequence, bool) { return 60, shard == "2" }})
 	purged := donor.Commit(1, 20).Position()
 	donor.Commit(1, 20)
 	retained, last := donor.Commit(2, 20).Position(), donor.Commit(2, 1).Position()
@@ -273,6 +273,7 @@ func TestReadLog(t *testing.T) {
 		{"another hash", 0, gtid.Position{GTID: retained.GTID}, http.StatusConflict, 0},
 		{"longer older epoch", 0, gtid.Position{GTID: gtid.GTID{Epoch: 1, Sequence: 99}}, http.StatusConflict, 0},
 		{"another shard", 1, retained, http.StatusMisdirectedRequest, 0},
+		{"a child at its fork", 2, retained, 0, 0},
 	}
 	for _, testCase := range testCases {
 		client, frameCount := newClient(donor), 0

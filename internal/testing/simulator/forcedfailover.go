@@ -37,7 +37,7 @@ func (c *controller) submitRecovery(request adminapi.Request) {
 
 // startRecovery starts `cascade force-failover` or `cascade recover-store`, unless the planner refuses it.
 func (c *controller) startRecovery(request adminapi.Request) {
-	if c.isUnforkedChild() {
+	if c.lacksSlots(request) {
 		return
 	}
 	view := c.observeShard()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
@@ -311,9 +312,9 @@ func (s *simulation) hasSplits() bool {
 	return s.clusterShard != nil && len(s.clusterShard.cluster.splits) > 0
 }
 
-// isUnforkedChild reports whether a controller would refuse to recover the shard.
-func (s *simulation) isUnforkedChild() bool {
-	return s.hasSplits() && s.clusterShard.cluster.observeForks().IsUnforkedChild(s.clusterShard.shardIndex)
+// lacksSlots reports whether a controller would refuse request, a recovery of the shard.
+func (s *simulation) lacksSlots(request adminapi.Request) bool {
+	return s.hasSplits() && s.clusterShard.cluster.observeForks().LacksSlots(s.clusterShard.shardIndex, request)
 }
 
 // keepForks settles the splits of a shard that plan recovers, and gives plan their forks, as package controller does.
