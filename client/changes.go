@@ -58,6 +58,8 @@ type PaymentChange struct {
 	// HoldKey is set for a capture, and TimeoutMs for a hold.
 	HoldKey   string `json:"hold"`
 	TimeoutMs int64  `json:"timeout_ms"`
+	// TimeMs is the Unix time of a payment whose Status is "imported", which has moved no money.
+	TimeMs int64 `json:"time_ms"`
 }
 
 // WriteChange is one effect of a transaction, such as a payment's new balance.
@@ -93,6 +95,16 @@ func (c *Client) Changes(ctx context.Context, shard int, options ChangeOptions) 
 	}
 }
 
+// GetCommittedToken returns a token that covers all that shard has committed before the call. A feed can start after it.
+func (c *Client) GetCommittedToken(ctx context.Context, shard int) (Token, error) {
+	position := &feed{shard: c.getShard(shard)}
+	if _, err := position.shard.listMembers(ctx); err != nil {
+		return Token{}, err
+	}
+	defer position.disconnect()
+	return position.findEnd(ctx)
+}
+
 // encodedChange is a line of the feed. Of a string and its base64 form, at most one is set.
 type encodedChange struct {
 	Token    string    `json:"token"`
@@ -126,7 +138,7 @@ func parseChange(line string) (change Change, err error) {
 	for index, p := range encoded.Payments {
 		change.Payments[index] = PaymentChange{
 			p.Key + string(p.KeyBytes), p.From + string(p.FromBytes), p.To + string(p.ToBytes), p.Amount, p.Memo + string(p.MemoBytes), p.Status,
-			p.HoldKey + string(p.HoldBytes), p.TimeoutMs,
+			p.HoldKey + string(p.HoldBytes), p.TimeoutMs, p.TimeMs,
 		}
 	}
 	for index, w := range encoded.Writes {

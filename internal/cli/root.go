@@ -59,6 +59,8 @@ func NewRootCommand() *cobra.Command {
 		newEventsCommand(),
 		newChangesCommand(),
 		newWriteCommand(),
+		newImportCommand(),
+		newExportCommand(),
 		newVerifyCommand(),
 		newReconcileCommand(),
 		newReparentCommand(),

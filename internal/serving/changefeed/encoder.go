@@ -70,6 +70,9 @@ func (e *encoder) appendPayment(line []byte, payment *command.PaymentChange) []b
 	line = e.appendBytes(append(line, ','), "to", payment.To)
 	line = strconv.AppendInt(append(line, `,"amount":`...), payment.Amount, 10)
 	line = e.appendBytes(append(line, ','), "memo", payment.Memo)
+	if payment.Status == "imported" {
+		line = strconv.AppendInt(append(line, `,"time_ms":`...), payment.TimeMs, 10)
+	}
 	if len(payment.Hold) > 0 {
 		line = e.appendBytes(append(line, ','), "hold", payment.Hold)
 	} else if payment.TimeoutMs != 0 {

@@ -12,12 +12,13 @@ import (
 // statement's parts stay encoded. With varint integers, and a size before each field of bytes:
 //
 //	value: kindAccount, flags (1 byte), balance, floor, currency,
-//	       [held, bucket count, first and last deadline], [page and time of a clock step], last time, page count, roots, tail bytes
+//	       [held, bucket count, first and last deadline], [gap, time and line count of an import], [page and time of a clock step], last time, page count, roots, tail bytes
 type account struct {
 	flags          accountFlags
 	balance, floor int64
 	currency       []byte
 	holds          holdSummary
+	imported       importState
 	statement      statementHead
 	// buffer is the memory of currency and statement.
 	buffer []byte
@@ -34,6 +35,8 @@ const (
 	flagNewSettings
 	flagHasHolds
 	flagHasClockStep
+	// flagImported lasts until the first payment.
+	flagImported
 
 	freezeMask = flagFrozenDebit | flagFrozenCredit
 )
@@ -49,6 +52,9 @@ func (a *account) decode(payload []byte) error {
 	*a = account{flags: flags &^ (flagNewSettings | flagHasHolds | flagHasClockStep), balance: input.readVarint(), floor: input.readVarint(), currency: input.readBytes(), buffer: a.buffer}
 	if flags&flagHasHolds != 0 {
 		a.holds = holdSummary{input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint()}
+	}
+	if flags&flagImported != 0 {
+		a.imported = importState{input.readVarint(), input.readVarint(), input.readVarint()}
 	}
 	head := &a.statement
 	if flags&flagHasClockStep != 0 {
@@ -70,6 +76,9 @@ func (a *account) append(buffer []byte) []byte {
 	buffer = appendBytes(appendVarints(append(buffer, byte(flags)), a.balance, a.floor), a.currency)
 	if flags&flagHasHolds != 0 {
 		buffer = appendVarints(buffer, a.holds.amount, a.holds.bucketCount, a.holds.firstDeadlineMs, a.holds.lastDeadlineMs)
+	}
+	if flags&flagImported != 0 {
+		buffer = appendVarints(buffer, a.imported.gap, a.imported.timeMs, a.imported.lineCount)
 	}
 	if flags&flagHasClockStep != 0 {
 		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, head.stepPage), head.stepTimeMs)

@@ -43,6 +43,8 @@ func FindAccountSlot(key []byte) (slot int, found bool) {
 	switch suffix := key[len(reservedPrefix)+1:]; key[len(reservedPrefix)] {
 	case reservedPage, reservedLine:
 		return hashslot.Compute(suffix[:max(len(suffix)-uuidTextSize, 0)]), true
+	case reservedCopy:
+		return int(binary.BigEndian.Uint64(key[reservedKeySize-8:])), true
 	case reservedHoldEnd:
 		return hashslot.Compute(key[reservedKeySize:]), true
 	default:

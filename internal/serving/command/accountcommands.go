@@ -34,8 +34,8 @@ func parseAccountSettings(options [][]byte) (settings accountSettings, err error
 		case len(options) < 2:
 			return settings, errSyntax
 		case commandspec.IsKeyword(options[0], "currency") && settings.currency == nil:
-			if settings.currency = options[1]; !isCurrencyCode(settings.currency) {
-				return settings, newReplyError("ERR CURRENCY %q is not 1 to %d printable ASCII characters without spaces", truncateForError(options[1]), MaxCurrencySize)
+			if settings.currency = options[1]; !IsCurrencyCode(settings.currency) {
+				return settings, checkCurrency(settings.currency)
 			}
 		case commandspec.IsKeyword(options[0], "floor") && !hasFloor:
 			if settings.floor, hasFloor = resp.ParseInteger(options[1]); !hasFloor {
@@ -52,7 +52,15 @@ func parseAccountSettings(options [][]byte) (settings accountSettings, err error
 	return settings, nil
 }
 
-func isCurrencyCode(code []byte) bool {
+func checkCurrency(code []byte) error {
+	if !IsCurrencyCode(code) {
+		return newReplyError("ERR CURRENCY %q is not 1 to %d printable ASCII characters without spaces", truncateForError(code), MaxCurrencySize)
+	}
+	return nil
+}
+
+// IsCurrencyCode reports whether an account may have code.
+func IsCurrencyCode(code []byte) bool {
 	return len(code) > 0 && len(code) <= MaxCurrencySize && !slices.ContainsFunc(code, func(character byte) bool { return character <= ' ' || character > '~' })
 }
 

@@ -34,6 +34,8 @@ type PaymentChange struct {
 	// Hold is the hold_key of a CAPTURE, and TimeoutMs that of a HOLD.
 	Hold      []byte
 	TimeoutMs int64
+	// TimeMs is that of the record, or 0 for a credit from another shard.
+	TimeMs int64
 }
 
 // WriteChange is one effect of a transaction on what clients can read.
@@ -137,8 +139,10 @@ func (c *Changes) addPayment(key []byte, value storedValue) error {
 	status := record.status.String()
 	if record.status == paymentSent {
 		status = "sent"
+	} else if record.isImported {
+		status = paymentImported.String()
 	}
-	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, status, "", terms.holdKey, terms.timeoutMs})
+	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, status, "", terms.holdKey, terms.timeoutMs, record.timeMs})
 	return nil
 }
 
@@ -150,7 +154,7 @@ func (c *Changes) addStep(key, encoded []byte) error {
 		number := batch.Previous.Number
 		for entry := range batch.Entries.List() {
 			if number++; entry.GetMovedAmount() > 0 && batch.Rejected.FindReason(number) == 0 {
-				c.Payments = append(c.Payments, PaymentChange{entry.Key, entry.From, entry.To, entry.Memo, entry.Amount, "credited", "", entry.Hold, 0})
+				c.Payments = append(c.Payments, PaymentChange{entry.Key, entry.From, entry.To, entry.Memo, entry.Amount, "credited", "", entry.Hold, 0, 0})
 			}
 		}
 		return err

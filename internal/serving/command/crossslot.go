@@ -84,7 +84,7 @@ func (e *execution) writeDuplicate(call *Call, key paymentKeyState) (err error) 
 		return &ChannelError{IsPending: true}
 	}
 	ticket := e.newTicket(key.route, key.paidAt)
-	if ticket.isDuplicate, ticket.IsDecided = true, !key.isPending; key.route.number == 0 {
+	if ticket.isDuplicate, ticket.IsDecided = true, !key.isPending; key.route.number == 0 && !key.isImported {
 		ticket.Outcome.CreditToken = gtid.Token{Shard: e.primary.findWriter(key.paidAt), GTID: ticket.token.GTID}
 	} else if ticket.IsDecided {
 		ticket.Outcome.CreditToken, err = e.findCreditToken(key, call.transfer.toSlot)

@@ -36,6 +36,8 @@ const (
 	paymentCaptured
 	paymentReleased
 	paymentTimedOut
+	// paymentImported is decoded as paymentOK, with isImported.
+	paymentImported
 )
 
 var paymentStatuses = [...]struct {
@@ -65,6 +67,7 @@ var paymentStatuses = [...]struct {
 	paymentCaptured:      {name: "captured"},
 	paymentReleased:      {name: "released"},
 	paymentTimedOut:      {name: "expired"},
+	paymentImported:      {name: "imported"},
 }
 
 // isPayeeRefusal reports whether checkCredit can return s.

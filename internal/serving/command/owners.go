@@ -204,6 +204,8 @@ func (e *execution) getCreditToken(shard int) (gtid.Token, error) {
 func (e *execution) findCreditToken(payment paymentKeyState, slot int) (gtid.Token, error) {
 	splits := e.primary.getSplits()
 	switch {
+	case payment.isImported:
+		return e.getCreditToken(e.primary.GetSlotOwner(slot))
 	case payment.route.number == 0:
 		return e.getCreditToken(e.primary.findWriter(payment.paidAt))
 	case !payment.route.isGroup():

@@ -26,6 +26,7 @@ type paymentRecord struct {
 	route  paymentRoute
 	// deadlineMs is on the scale of the hold horizon.
 	deadlineMs int64
+	isImported bool
 	terms      []byte
 }
 
@@ -93,6 +94,9 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 	}
 	if record.status == paymentSent {
 		record.route = input.readRoute()
+	}
+	if record.isImported = record.status == paymentImported; record.isImported {
+		record.status = paymentOK
 	}
 	if record.status == paymentHeld {
 		record.deadlineMs = int64(input.readUvarint())

@@ -29,10 +29,11 @@ const (
 	reservedReversal = 'v'
 	reservedDebit    = 'd'
 
-	// See hold.go and statementlog.go.
+	// See hold.go, statementlog.go and import.go.
 	reservedHoldEnd = 'h'
 	reservedPage    = 'p'
 	reservedLine    = 'l'
+	reservedCopy    = 'm'
 )
 
 // paymentRoute names the entry of a payment. For one of several legs, both shards are 0, and number is that of the group.

@@ -41,13 +41,16 @@ const (
 	lineHexReference
 	// lineDetached has a record of details, because a split may take the payment's record to another shard.
 	lineDetached
-	// lineOpening is the balance of a converted account. Nothing is known of the time before it.
-	lineOpening
+
+	// lineCopyFlag marks a reference to the copy of an imported payment's record.
+	lineCopyFlag lineKind = 4
+	// lineOpening is a balance that a conversion or an import has set. Nothing is known of the time just before it.
+	lineOpening = lineDetached | lineCopyFlag
 
 	lineKindBits = 3
 )
 
-func (k lineKind) isReference() bool { return k <= lineHexReference }
+func (k lineKind) isReference() bool { return k&^lineCopyFlag <= lineHexReference }
 
 // statementHead is the part of a statement that is in the account.
 type statementHead struct {
@@ -66,6 +69,9 @@ type lineDetails struct{ paymentKey, counterparty, memo []byte }
 // addLine adds amount to the balance of target, and returns the position of its line. The ledger's clock must be loaded.
 func (e *execution) addLine(key []byte, target *account, kind lineKind, amount int64, paymentKey []byte) (position uint64) {
 	head, timeMs := &target.statement, e.getLineTime()
+	if target.flags&flagImported != 0 {
+		e.finishImport(key, target)
+	}
 	// Times never decrease, so that BALANCE AT can search them. One wrong clock must not fix them for long, though.
 	if head.lastTimeMs-timeMs > shardclock.MaxHybridLead.Milliseconds() {
 		e.putPage(key, target)
@@ -82,14 +88,15 @@ func (e *execution) addLineAt(key []byte, target *account, kind lineKind, amount
 		elapsedMs = timeMs - head.lastTimeMs
 	}
 	var uuid [uuidSize]byte
-	if kind == lineReference {
-		kind, paymentKey = packID(&uuid, paymentKey)
+	packing := lineReference
+	if kind.isReference() {
+		packing, paymentKey = packID(&uuid, paymentKey)
 	}
-	tail := binary.AppendVarint(binary.AppendUvarint(append(e.tailBuffer[:0], head.tail...), uint64(elapsedMs)<<lineKindBits|uint64(kind)), amount)
+	tail := binary.AppendVarint(binary.AppendUvarint(append(e.tailBuffer[:0], head.tail...), uint64(elapsedMs)<<lineKindBits|uint64(kind|packing)), amount)
 	if kind.isReference() {
 		tail = appendAccount(tail, paymentKey, key)
 	}
-	if kind == lineUUIDReference || kind == lineHexReference {
+	if packing != lineReference {
 		tail = append(tail, uuid[:]...)
 	}
 	e.tailBuffer, head.tail, head.lastTimeMs = tail, tail, timeMs
@@ -144,10 +151,10 @@ func (e *execution) startStatementRecord() []byte {
 
 func (e *execution) putStatementRecord(kind byte, key []byte, position uint64, timeMs int64, value []byte) {
 	recordKey := appendStatementKey(e.elementKeyBuffer[:0], kind, key, position, timeMs)
-	if e.hasWritten = true; e.primary.RequiresTimedKeys {
-		e.transaction.PutTimedRecord(recordKey, value)
-	} else {
+	if e.hasWritten = true; !e.primary.RequiresTimedKeys {
 		e.transaction.PutRecord(recordKey, value)
+	} else if timeMs >= int64(e.transaction.Horizons().Time) { // A page that ends with the gap of an old import may have expired.
+		e.transaction.PutTimedRecord(recordKey, value)
 	}
 }
 

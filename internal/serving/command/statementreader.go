@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -46,7 +47,14 @@ func newStatementReader(reader Reader, key []byte, source *account) (*statementR
 		return nil, errMalformedRecord
 	}
 	r.addTrees(head.pageCount, times)
-	return r, r.decodeLines(head.tail, pageReference{head.pageCount + 1, head.lastTimeMs}, source.balance)
+	tail, gap := pageReference{head.pageCount + 1, head.lastTimeMs}, source.imported.gap
+	err := r.decodeLines(head.tail, tail, source.balance-gap)
+	if gap != 0 {
+		r.lines = append(r.lines, statementLine{
+			kind: lineOpening, position: tail.number<<positionOffsetBits | uint64(len(head.tail)), timeMs: max(source.imported.timeMs, tail.timeMs), amount: gap, balanceAfter: source.balance,
+		})
+	}
+	return r, err
 }
 
 // addTrees adds the trees that end with the page lastNumber. times is oldest first.
@@ -76,13 +84,16 @@ func (r *statementReader) decodeLines(encoded []byte, page pageReference, balanc
 		if line.kind.isReference() {
 			line.recordKey = input.readAccount(r.key)
 		}
-		if line.kind == lineHexReference {
+		if line.kind&^lineCopyFlag == lineHexReference {
 			line.recordKey = hex.AppendEncode(line.recordKey, input.readFixed(uuidSize))
 		}
-		if line.kind == lineUUIDReference {
+		if line.kind&^lineCopyFlag == lineUUIDReference {
 			if uuid := input.readFixed(uuidSize); input.err == nil {
 				line.recordKey = appendUUID(line.recordKey, uuid)
 			}
+		}
+		if line.kind.isReference() && line.kind&lineCopyFlag != 0 {
+			line.recordKey = newCopyKey(hashslot.Compute(r.key), line.recordKey)
 		}
 		r.lines = append(r.lines, line)
 	}
@@ -198,6 +209,9 @@ func (r *statementReader) readDetails(line *statementLine) (details lineDetails,
 	_, terms, err := decodePayment(line.recordKey, value)
 	if details = (lineDetails{line.recordKey, terms.from, terms.memo}); line.amount < 0 {
 		details.counterparty = terms.to
+	}
+	if line.kind&lineCopyFlag != 0 {
+		details.paymentKey = line.recordKey[reservedKeySize:]
 	}
 	return details, true, err
 }

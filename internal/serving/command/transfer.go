@@ -193,6 +193,8 @@ type paymentKeyState struct {
 	paidAt            gtid.GTID
 	// isRestored says that a repair has paid a payment whose record is a decline.
 	isRestored bool
+	// isImported says that no shard has credited it.
+	isImported bool
 	// route is zero unless the payment has left the shard, or is in a group.
 	route paymentRoute
 	// obstacle is paymentWrongType or paymentFutureID if the key itself causes a decline.
@@ -241,7 +243,7 @@ func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 	if record.status != paymentOK && record.status != paymentSent {
 		return state, record.status.getReply()
 	}
-	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, isRestored: state.isRestored, paidAt: record.gtid, route: record.route}, nil
+	return paymentKeyState{isPaid: true, isImported: record.isImported, isPending: record.status == paymentSent, isRestored: state.isRestored, paidAt: record.gtid, route: record.route}, nil
 }
 
 func (e *execution) newPaymentRecord(terms []byte, status paymentStatus) paymentRecord {

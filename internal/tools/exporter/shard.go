@@ -1,0 +1,263 @@
+package exporter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/routing"
+	"example.com/cascade/internal/tools/ledgerfile"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// retryTimeout bounds the wait for a replica that answers, and for the outcome of a payment from before the export.
+	retryTimeout = time.Minute
+	// cursorBits is the number of a cursor's high bits that measure the progress of a scan.
+	cursorBits = 20
+)
+
+// shardExport reads one shard.
+type shardExport struct {
+	*exporter
+	index      int
+	routingKey string
+	// The scan writes the payments up to scanStart, and the feed the later ones.
+	scanStart client.Token
+	// position is how far the feed has been read. It must reach the sequence of required.
+	position, required client.Token
+	changes            map[string]*balanceChange
+	scannedShare       int64
+}
+
+// balanceChange is what the feed has written to a key.
+type balanceChange struct {
+	isBalance bool
+	balance   int64
+	// settings holds those that were written, by name.
+	settings map[string]string
+}
+
+// applyTo reports whether account is still a balance.
+func (c *balanceChange) applyTo(account *ledgerfile.Account) bool {
+	if account.Balance = c.balance; c.settings != nil {
+		account.Currency, account.Frozen = c.settings["currency"], c.settings["frozen"]
+		account.Floor, _ = strconv.ParseInt(c.settings["floor"], 10, 64) // The feed has formatted it.
+	}
+	return c.isBalance
+}
+
+func (s *shardExport) startFeed(ctx context.Context) (err error) {
+	s.position, err = s.cluster.GetCommittedToken(ctx, s.index)
+	return err
+}
+
+func (s *shardExport) startScan(ctx context.Context) (err error) {
+	s.scanStart, err = s.cluster.GetCommittedToken(ctx, s.index)
+	return err
+}
+
+// readPage repeats the request while no replica answers it.
+func (s *shardExport) readPage(ctx context.Context, cursor string) client.Reply {
+	for deadline := time.Now().Add(retryTimeout); ; {
+		reply := s.cluster.ReadAfter(ctx, s.scanStart, "CASCADE.EXPORT", s.routingKey, cursor)
+		isTransient := reply.NonValkeyError() != nil || errors.Is(reply.Error(), client.ErrStale)
+		if !isTransient || time.Now().After(deadline) || !wakeup.Sleep(ctx, retryInterval) {
+			return reply
+		}
+	}
+}
+
+func (s *shardExport) scanKeys(ctx context.Context) error {
+	var pending []ledgerfile.Payment
+	for cursor := ""; cursor != "0"; {
+		page, err := routing.ParseArray(s.readPage(ctx, "0"+cursor), 3)
+		if err != nil {
+			return fmt.Errorf("scan from cursor=%s: %w", "0"+cursor, err)
+		}
+		cursor, _ = page[0].ToString()
+		balanceRows, balanceErr := page[1].ToArray()
+		paymentRows, paymentErr := page[2].ToArray()
+		position, err := strconv.ParseUint(cursor, 10, 64)
+		err = errors.Join(err, balanceErr, paymentErr)
+		s.mutex.Lock()
+		for index := 0; index < len(balanceRows) && err == nil; index++ {
+			fields, _ := balanceRows[index].AsStrSlice() // parseAccount checks their number.
+			var account ledgerfile.Account
+			if account, err = parseAccount(fields); err == nil && s.getOwner(account.Key) == s {
+				s.scanned.WriteAccount(account)
+			}
+		}
+		for index := 0; index < len(paymentRows) && err == nil; index++ {
+			fields, _ := paymentRows[index].AsStrSlice()
+			pending, err = s.addScannedPayment(fields, pending)
+		}
+		s.reportProgress(position - 1) // The last cursor is 0.
+		if s.mutex.Unlock(); err != nil {
+			return err
+		}
+	}
+	return s.waitForOutcomes(ctx, pending)
+}
+
+func (s *shardExport) reportProgress(position uint64) {
+	s.scannedShare = int64(position>>(64-cursorBits)) + 1
+	var done int64
+	for _, other := range s.shards {
+		done += other.scannedShare
+	}
+	s.OnProgress("exporting", done, int64(len(s.shards))<<cursorBits)
+}
+
+var errMalformedRow = errors.New("a row of the scan has too few fields")
+
+func parseAccount(fields []string) (ledgerfile.Account, error) {
+	if len(fields) <= ledgerfile.AccountFrozen {
+		return ledgerfile.Account{}, errMalformedRow
+	}
+	balance, balanceErr := strconv.ParseInt(fields[ledgerfile.AccountBalance], 10, 64)
+	floor, floorErr := strconv.ParseInt(fields[ledgerfile.AccountFloor], 10, 64)
+	return ledgerfile.Account{Key: fields[ledgerfile.AccountKey], Currency: fields[ledgerfile.AccountCurrency], Balance: balance, Floor: floor, Frozen: fields[ledgerfile.AccountFrozen]},
+		errors.Join(balanceErr, floorErr)
+}
+
+// addScannedPayment writes the payment, leaves it to the feed or to another shard, or appends it to pending.
+func (s *shardExport) addScannedPayment(fields []string, pending []ledgerfile.Payment) ([]ledgerfile.Payment, error) {
+	const sequenceIndex = ledgerfile.PaymentStatus + 1
+	if len(fields) <= sequenceIndex {
+		return pending, errMalformedRow
+	}
+	amount, amountErr := strconv.ParseInt(fields[ledgerfile.PaymentAmount], 10, 64)
+	timeMs, timeErr := strconv.ParseInt(fields[ledgerfile.PaymentTime], 10, 64)
+	sequence, sequenceErr := strconv.ParseUint(fields[sequenceIndex], 10, 64)
+	payment := ledgerfile.Payment{
+		Key: fields[ledgerfile.PaymentKey], From: fields[ledgerfile.PaymentFrom], To: fields[ledgerfile.PaymentTo], Amount: amount, TimeMs: timeMs, Memo: fields[ledgerfile.PaymentMemo], Status: "ok",
+	}
+	switch err := errors.Join(amountErr, timeErr, sequenceErr); {
+	case err != nil || sequence > uint64(s.scanStart.Sequence) || s.getOwner(payment.Key) != s:
+		return pending, err
+	case fields[ledgerfile.PaymentStatus] != payment.Status:
+		return append(pending, payment), nil
+	}
+	s.addPayment(payment)
+	return pending, nil
+}
+
+// waitForOutcomes writes those of pending that get credited. A credit may precede the feeds, so only the payer's shard can tell.
+func (s *shardExport) waitForOutcomes(ctx context.Context, pending []ledgerfile.Payment) error {
+	for deadline := time.Now().Add(retryTimeout); len(pending) > 0; {
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, retryInterval) {
+			return fmt.Errorf(`payment_count=%d, such as payment_key=%q to=%q, are pending since before the export; see "cascade status"`, len(pending), pending[0].Key, pending[0].To)
+		}
+		commands := make([][]string, len(pending))
+		for index, payment := range pending {
+			commands[index] = []string{"HGET", payment.Key, "status"}
+		}
+		for index, reply := range s.cluster.ReadBatch(ctx, commands) {
+			status, err := reply.ToString()
+			if err != nil && !errors.Is(err, client.ErrNotFound) {
+				return err
+			}
+			if pending[index].Status = status; status == "ok" {
+				s.mutex.Lock()
+				s.addPayment(pending[index])
+				s.mutex.Unlock()
+			}
+		}
+		pending = slices.DeleteFunc(pending, func(payment ledgerfile.Payment) bool { return payment.Status != "pending" })
+	}
+	return nil
+}
+
+// followUntil reads the feed up to a point after done was closed.
+func (s *shardExport) followUntil(ctx context.Context, done <-chan struct{}) (err error) {
+	for isLast := false; !isLast && err == nil; {
+		select {
+		case <-done:
+			isLast = true
+		case <-time.After(retryInterval):
+		}
+		if s.required, err = s.cluster.GetCommittedToken(ctx, s.index); err == nil {
+			err = s.readRequired(ctx)
+		}
+	}
+	return err
+}
+
+// readRequired applies the feed up to required, and no further.
+func (s *shardExport) readRequired(ctx context.Context) error {
+	if s.position.Sequence >= s.required.Sequence {
+		return nil
+	}
+	for change, err := range s.cluster.Changes(ctx, s.index, client.ChangeOptions{After: new(s.position)}) {
+		if err != nil {
+			return err
+		}
+		if change.Token.Sequence > s.required.Sequence {
+			break
+		}
+		if s.position = change.Token; !s.applyChange(change) {
+			return fmt.Errorf(`"cascade reconcile --repair" has changed payments at token=%s; run the export again`, change.Token)
+		}
+	}
+	if s.position.Sequence < s.required.Sequence { // The rest are transactions without a line.
+		s.position = s.required
+	}
+	return nil
+}
+
+// applyChange returns false for a change that an export cannot follow.
+func (s *shardExport) applyChange(change client.Change) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, write := range change.Writes {
+		if s.getOwner(write.Key) != s { // The cleanup of an earlier split.
+			continue
+		}
+		changed := s.changes[write.Key]
+		switch write.Operation {
+		case "set", "del":
+			if changed == nil {
+				changed = new(balanceChange)
+				s.changes[write.Key] = changed
+			}
+			changed.balance, changed.isBalance = resp.ParseInteger([]byte(write.Value))
+		case "account": // It follows a "set".
+			if changed.settings == nil {
+				changed.settings = map[string]string{}
+			}
+			changed.settings[write.Member] = write.Value
+		}
+	}
+	for _, step := range change.Payments {
+		payment := ledgerfile.Payment{Key: step.Key, From: step.From, To: step.To, Amount: step.Amount, TimeMs: cmp.Or(step.TimeMs, change.Time.UnixMilli()), Memo: step.Memo, Status: "ok"}
+		debit, isDebited := s.debits[step.Key]
+		switch isNew := change.Token.Sequence > s.scanStart.Sequence; {
+		case step.Status == "reversed":
+			return false
+		case step.Status == "credited" && isDebited:
+			payment.TimeMs = debit.TimeMs
+			s.addPayment(payment)
+			delete(s.debits, step.Key)
+		case step.Status == "credited":
+			s.credits[step.Key] = true
+		case step.Status == "refunded":
+			delete(s.debits, step.Key)
+		case !isNew:
+		case step.Status == "ok", step.Status == "imported", step.Status == "sent" && s.credits[step.Key]:
+			s.addPayment(payment)
+			delete(s.credits, step.Key)
+		case step.Status == "sent":
+			payment.Status = "pending"
+			s.debits[step.Key] = payment
+		}
+	}
+	return true
+}

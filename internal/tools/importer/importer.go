@@ -1,0 +1,279 @@
+// Package importer implements `cascade import`. Every request that it sends is safe to repeat, so a second run resumes the first.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/text/encoding"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/tools/ledgerfile"
+)
+
+// Options configures an import.
+type Options struct {
+	// PaymentsPath may be empty.
+	AccountsPath, PaymentsPath string
+	// AccountKeyTemplate and PaymentKeyTemplate build keys from $id, the key of a row, and for a payment also from $from.
+	AccountKeyTemplate, PaymentKeyTemplate string
+	// AccountHeaders, PaymentHeaders and Encoding are those of ledgerfile.Dialect.
+	AccountHeaders, PaymentHeaders map[string]string
+	Encoding                       encoding.Encoding
+	Numbers                        ledgerfile.NumberFormat
+	Times                          ledgerfile.TimeFormat
+	DefaultCurrency                string
+
+	// SkipsInvalid imports the other rows of files that have invalid ones. ReplacesBalances changes accounts that an earlier import has set.
+	SkipsInvalid, ReplacesBalances bool
+	// Connect is called once the files are checked. If it is nil, they are only checked.
+	Connect func(context.Context) (*client.Client, error)
+
+	// OnProgress and OnRejection are called one at a time.
+	OnProgress  func(stage string, done, total int64)
+	OnRejection func(Rejection)
+}
+
+// Rejection is a row that is invalid, or that the cluster has refused.
+type Rejection struct {
+	Path   string `json:"file"`
+	Line   int    `json:"line"`
+	Reason string `json:"reason"`
+}
+
+// Total sums the valid rows of one currency.
+type Total struct {
+	AccountCount int64    `json:"account_count"`
+	Balance      *big.Int `json:"balance"`
+	PaymentCount int64    `json:"payment_count"`
+	PaidAmount   *big.Int `json:"paid_amount"`
+	// StoredBalance is the sum that the cluster shows for those accounts at the end, or nil if nothing was sent.
+	StoredBalance *big.Int `json:"stored_balance,omitempty"`
+}
+
+// Report is the result of an import, also of one that has failed.
+type Report struct {
+	Totals          map[string]*Total `json:"totals"`
+	InvalidRowCount int               `json:"invalid_row_count"`
+	RefusedRowCount int               `json:"refused_row_count"`
+	// These count the accepted rows, by whether an earlier run had stored them.
+	NewRowCount       int64 `json:"new_row_count"`
+	DuplicateRowCount int64 `json:"duplicate_row_count"`
+}
+
+func (r *Report) getTotal(currency string) *Total {
+	if r.Totals[currency] == nil {
+		r.Totals[currency] = &Total{Balance: new(big.Int), PaidAmount: new(big.Int)}
+	}
+	return r.Totals[currency]
+}
+
+func (r *Report) addPayment(currency string, amount int64) {
+	total := r.getTotal(currency)
+	total.PaymentCount++
+	total.PaidAmount.Add(total.PaidAmount, big.NewInt(amount))
+}
+
+type importer struct {
+	Options
+	startedAt    time.Time
+	accounts     []*account
+	accountsByID map[string]*account
+	// repeatedLines holds the lines of the payments whose key an earlier one has.
+	repeatedLines map[int]bool
+	isUnsorted    bool
+	cluster       *client.Client
+
+	// mutex guards the rest while lanes run.
+	mutex     sync.Mutex
+	report    Report
+	doneCount int64
+}
+
+// Run imports the files. It fails if a row was invalid and not skipped, if one was refused, or if the stored totals differ.
+func Run(ctx context.Context, options Options) (Report, error) {
+	i := &importer{Options: options, startedAt: time.Now(), accountsByID: map[string]*account{}, repeatedLines: map[int]bool{}, report: Report{Totals: map[string]*Total{}}}
+	if !strings.Contains(options.AccountKeyTemplate, "$id") || !strings.Contains(options.PaymentKeyTemplate, "$id") {
+		return i.report, errors.New("--account-key and --payment-key must contain $id; put them in single quotes")
+	}
+	err := i.checkFiles(ctx)
+	for _, listed := range i.accounts {
+		total := i.report.getTotal(listed.Currency)
+		total.AccountCount++
+		total.Balance.Add(total.Balance, big.NewInt(listed.Balance))
+	}
+	switch {
+	case err != nil:
+	case i.report.InvalidRowCount > 0 && !options.SkipsInvalid:
+		// A payment cannot be added before later ones, and its absence shifts the balances of the earlier ones.
+		err = fmt.Errorf("invalid_row_count=%d, so nothing was imported; correct those rows, or leave them out with --skip-invalid", i.report.InvalidRowCount)
+	case options.Connect != nil:
+		err = i.sendFiles(ctx)
+	}
+	return i.report, err
+}
+
+func (i *importer) sendFiles(ctx context.Context) (err error) {
+	if i.cluster, err = i.Connect(ctx); err != nil {
+		return err
+	}
+	defer i.cluster.Close()
+	for _, runStage := range []func(context.Context) error{i.sendAccounts, i.sendPayments, i.checkTotals} {
+		i.doneCount = 0
+		if err := runStage(ctx); err != nil {
+			return err
+		}
+	}
+	if i.report.RefusedRowCount > 0 {
+		return fmt.Errorf("the cluster has refused row_count=%d; all other rows are imported", i.report.RefusedRowCount)
+	}
+	return nil
+}
+
+// finishRow counts a row whose status is "ok" or "duplicate", unless it has a refusal.
+func (i *importer) finishRow(stage string, rowCount int64, status string, refusal Rejection) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch {
+	case refusal.Reason != "":
+		i.report.RefusedRowCount++
+		i.OnRejection(refusal)
+	case status == "ok":
+		i.report.NewRowCount++
+	case status == "duplicate":
+		i.report.DuplicateRowCount++
+	}
+	if i.doneCount++; i.doneCount%batchSize == 0 || i.doneCount == rowCount {
+		i.OnProgress(stage, i.doneCount, rowCount)
+	}
+}
+
+func (a *account) buildCommand() []string {
+	return []string{"CASCADE.IMPORT", a.Key, a.Currency, strconv.FormatInt(a.Floor, 10), a.Frozen, strconv.FormatInt(a.Balance, 10)}
+}
+
+// parseImportReply returns the zero values after an error.
+func parseImportReply(reply client.Reply) (status string, lineCount int64) {
+	if fields, _ := reply.ToArray(); len(fields) == 2 {
+		status, _ = fields[0].ToString()
+		lineCount, _ = fields[1].AsInt64()
+	}
+	return status, lineCount
+}
+
+func (i *importer) sendAccounts(ctx context.Context) error {
+	return runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
+		for _, next := range i.accounts {
+			command := next.buildCommand()
+			if i.ReplacesBalances {
+				command = append(command, "REPLACE")
+			}
+			send(request{command, func(reply client.Reply) {
+				status, _ := parseImportReply(reply)
+				refusal := getRefusal(reply.Error())
+				if next.isRejected = refusal != ""; strings.Contains(refusal, "imported before") {
+					refusal += "; --replace-balances changes it"
+				}
+				i.finishRow("importing accounts", int64(len(i.accounts)), status, Rejection{i.AccountsPath, next.line, refusal})
+			}})
+		}
+		return nil
+	})
+}
+
+// sentPayment collects the replies of a payment's two sides, under importer.mutex.
+type sentPayment struct {
+	replyCount     int
+	status, reason string
+}
+
+func (i *importer) sendPayments(ctx context.Context) error {
+	var rowCount int64
+	for _, total := range i.report.Totals {
+		rowCount += total.PaymentCount
+	}
+	if rowCount == 0 {
+		return nil
+	}
+	err := runLanes(ctx, i.cluster, func(ctx context.Context, send func(request)) error {
+		return i.visitPayments(ctx, func(next payment) {
+			next.from.historyBalance -= next.amount
+			next.to.historyBalance += next.amount
+			sent, amount, timeMs := new(sentPayment), strconv.FormatInt(next.amount, 10), strconv.FormatInt(next.timeMs, 10)
+			for _, side := range []*account{next.from, next.to} {
+				if side.isRejected {
+					i.finishSide(sent, next.line, rowCount, "", fmt.Sprintf("account=%q was refused", side.Key))
+					continue
+				}
+				send(request{[]string{"CASCADE.HISTORY", side.Key, next.key, next.from.Key, next.to.Key, amount, timeMs, strconv.FormatInt(side.historyBalance, 10), next.memo}, func(reply client.Reply) {
+					status, err := reply.ToString()
+					if err != nil {
+						i.finishSide(sent, next.line, rowCount, "", fmt.Sprintf("account=%q: %s", side.Key, getRefusal(err)))
+						return
+					}
+					side.storedLineCount++
+					i.finishSide(sent, next.line, rowCount, status, "")
+				}})
+			}
+		})
+	})
+	if err == nil && i.doneCount != rowCount {
+		err = fmt.Errorf("file=%s has changed during the import: it had payment_count=%d, and now has %d", i.PaymentsPath, rowCount, i.doneCount)
+	}
+	return err
+}
+
+func (i *importer) finishSide(sent *sentPayment, line int, rowCount int64, status, reason string) {
+	i.mutex.Lock()
+	sent.status, sent.reason = max(sent.status, status), max(sent.reason, reason) // "ok" outranks "duplicate".
+	sent.replyCount++
+	isComplete := sent.replyCount == 2
+	if i.mutex.Unlock(); isComplete {
+		i.finishRow("importing payments", rowCount, sent.status, Rejection{i.PaymentsPath, line, sent.reason})
+	}
+}
+
+// checkTotals reads every accepted account back: its balance, and that it has at least the lines that were sent.
+func (i *importer) checkTotals(ctx context.Context) error {
+	var mismatches []error
+	for _, total := range i.report.Totals {
+		total.StoredBalance = new(big.Int)
+	}
+	check := func(checked *account, isEqual bool, format string, values ...any) {
+		const maxNamedCount = 10
+		if !isEqual && len(mismatches) < maxNamedCount {
+			mismatches = append(mismatches, fmt.Errorf("the check of account=%q has failed: %s", checked.Key, fmt.Sprintf(format, values...)))
+		}
+	}
+	err := runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
+		for _, next := range i.accounts {
+			if next.isRejected {
+				i.finishRow("checking totals", int64(len(i.accounts)), "", Rejection{})
+				continue
+			}
+			send(request{[]string{"GET", next.Key}, func(reply client.Reply) {
+				balance, err := reply.AsInt64()
+				i.mutex.Lock()
+				defer i.mutex.Unlock()
+				check(next, err == nil && balance == next.Balance, "balance=%d error=%v, expected %d", balance, err, next.Balance)
+				stored := i.report.Totals[next.Currency].StoredBalance
+				stored.Add(stored, big.NewInt(balance))
+			}})
+			send(request{next.buildCommand(), func(reply client.Reply) {
+				status, lineCount := parseImportReply(reply)
+				i.mutex.Lock()
+				check(next, status == "duplicate" && lineCount >= next.storedLineCount, "line_count=%d error=%v, expected %d", lineCount, reply.Error(), next.storedLineCount)
+				i.mutex.Unlock()
+				i.finishRow("checking totals", int64(len(i.accounts)), "", Rejection{})
+			}})
+		}
+		return nil
+	})
+	return errors.Join(append(mismatches, err)...)
+}

@@ -1,0 +1,98 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/valkey-io/valkey-go"
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
+)
+
+const (
+	lanesPerShard = 16
+	maxLaneCount  = 256
+	batchSize     = 500
+)
+
+// request is a command that is safe to repeat, about one account.
+type request struct {
+	command []string
+	// onReply runs on the lane's goroutine. It gets a result, or a refusal of this row alone.
+	onReply func(client.Reply)
+}
+
+// lane sends the requests of some accounts in order, one batch at a time.
+type lane struct {
+	open    []request
+	batches chan []request
+}
+
+// runLanes calls produce with a function that queues a request, and returns once all have their replies.
+func runLanes(ctx context.Context, cluster *client.Client, produce func(ctx context.Context, send func(request)) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var senders sync.WaitGroup
+	lanes := make([]lane, min(lanesPerShard*len(cluster.ListShards()), maxLaneCount))
+	for index := range lanes {
+		lanes[index].batches = make(chan []request, 2)
+		senders.Go(func() {
+			for batch := range lanes[index].batches {
+				if err := sendBatch(ctx, cluster, batch); err != nil {
+					cancel(err)
+				}
+			}
+		})
+	}
+	err := produce(ctx, func(next request) {
+		key := next.command[1]
+		target := &lanes[hashslot.Compute([]byte(key))*(len(lanes)/lanesPerShard)/hashslot.Count*lanesPerShard+int(xxh3.HashString(key)%lanesPerShard)]
+		if target.open = append(target.open, next); len(target.open) == batchSize {
+			target.batches <- target.open
+			target.open = make([]request, 0, batchSize)
+		}
+	})
+	if err != nil {
+		cancel(err)
+	}
+	for index := range lanes {
+		lanes[index].batches <- lanes[index].open
+		close(lanes[index].batches)
+	}
+	senders.Wait()
+	return context.Cause(ctx)
+}
+
+func sendBatch(ctx context.Context, cluster *client.Client, batch []request) error {
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The cause is known.
+	}
+	commands := make([][]string, len(batch))
+	for index := range batch {
+		commands[index] = batch[index].command
+	}
+	for index, reply := range cluster.ReadBatch(ctx, commands) { // It retries as it does for a read.
+		if err := reply.Error(); err != nil && getRefusal(err) == "" {
+			return fmt.Errorf("account=%q: %w; run the same command again to resume", commands[index][1], err)
+		}
+		batch[index].onReply(reply)
+	}
+	return nil
+}
+
+// getRefusal returns the message of an error that concerns only its row, or "".
+func getRefusal(err error) string {
+	reply, isReply := errors.AsType[*valkey.ValkeyError](err)
+	if !isReply || reply.IsNil() {
+		return ""
+	}
+	if outcome := errorcode.Classify(reply.Error()); outcome == errorcode.OutcomeFailed || outcome == errorcode.OutcomeFinal {
+		return reply.Error()
+	}
+	return ""
+}
