@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -42,7 +43,9 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 		sentAt = time.Now()
 		c.executeUntil(ctx, deadline, repetitions)
 		for offset, index := range pendingIndexes {
-			requests[index].takeResult(&repetitions[offset])
+			if requests[index].takeResult(&repetitions[offset]); routing.IsOverload(repetitions[offset].Reply) {
+				sentAt = time.Now().Add(timeouts.Default.CreditTimeout) // The refusal has skipped the node's wait for the credit.
+			}
 		}
 		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !requests[index].isPending() })
 	}

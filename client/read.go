@@ -134,7 +134,8 @@ func isRedirect(reply Reply) bool { return getErrorCode(reply.Error()) == errorc
 
 // isReplicaFailure reports whether another node may give a better reply.
 func isReplicaFailure(reply Reply) bool {
-	return reply.NonValkeyError() != nil || getErrorCode(reply.Error()).Outcome() == errorcode.OutcomeRetryable
+	return reply.NonValkeyError() != nil ||
+		getErrorCode(reply.Error()).Outcome() == errorcode.OutcomeRetryable && !errorcode.IsOverload(reply.Error().Error())
 }
 
 func (c *Client) getReplicaConnection(address string) *connection {

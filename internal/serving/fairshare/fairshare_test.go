@@ -51,7 +51,7 @@ func reportLate(s *Shedder, now *time.Duration, duration time.Duration, describe
 }
 
 func describeOneOfEight(offset time.Duration) LateRequest {
-	return LateRequest{ConnectionID: 1 + offset.Milliseconds()%8, MaxDelay: MaxSharedDelay, Progress: time.Hour, ConnectionCount: 8}
+	return LateRequest{ConnectionID: 1 + offset.Milliseconds()%8, HasLaterInput: true, MaxDelay: MaxSharedDelay, Progress: time.Hour, ConnectionCount: 8}
 }
 
 func TestShedderRefusesOnlyLastingOverload(t *testing.T) {
@@ -61,6 +61,7 @@ func TestShedderRefusesOnlyLastingOverload(t *testing.T) {
 	}{
 		"several connections": {func(*LateRequest, time.Duration) {}, true},
 		"bulk load":           {func(r *LateRequest, _ time.Duration) { r.ConnectionID = 1 }, false},
+		"finite burst":        {func(r *LateRequest, _ time.Duration) { r.HasLaterInput = r.ConnectionID > 5 }, false},
 		"gateway":             {func(r *LateRequest, _ time.Duration) { r.ConnectionID, r.IsShared = 1, true }, true},
 		"after a stall":       {func(r *LateRequest, offset time.Duration) { r.Progress = max(0, offset-GracePeriod) }, false},
 	} {

@@ -23,6 +23,8 @@ type LateRequest struct {
 	ConnectionID int64
 	// IsShared marks the connection of a gateway, which stands for several.
 	IsShared bool
+	// HasLaterInput says that the client has sent more without waiting for the reply.
+	HasLaterInput bool
 	// MaxDelay is MaxSharedDelay or MaxSoleDelay, which the request has exceeded.
 	MaxDelay time.Duration
 	// Progress is the result of Window.MeasureProgress.
@@ -34,19 +36,30 @@ type LateRequest struct {
 // Shedder decides which late connections of one account are refused. It is safe for concurrent use.
 //
 // The backlog of a single connection is no overload: that is a bulk load, and TCP slows it down.
+// Nor is one that mostly consists of pipelines whose clients wait for the replies, because it cannot grow.
 type Shedder struct {
 	mutex sync.Mutex
 	// Requests of several connections have been late from overloadStart until lastLateAt.
 	overloadStart, lastLateAt time.Duration
 	lastConnectionID          int64
 	isOverloaded              bool
-	nextRefusalAt             time.Duration
+	// growthScore rises with each late request that HasLaterInput, and falls with any other.
+	growthScore   int
+	nextRefusalAt time.Duration
 }
 
 // ShouldRefuse records a late request, and reports whether its connection is refused.
 func (s *Shedder) ShouldRefuse(now time.Duration, request LateRequest) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	const maxGrowthScore = 64
+	if !request.HasLaterInput {
+		s.growthScore = max(s.growthScore-1, -maxGrowthScore)
+		return false
+	}
+	if s.growthScore = min(s.growthScore+1, maxGrowthScore); s.growthScore <= 0 {
+		return false
+	}
 	if now-s.lastLateAt > request.MaxDelay+recoveryPeriod {
 		s.overloadStart, s.isOverloaded = now, false
 	}

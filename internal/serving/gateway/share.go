@@ -49,8 +49,9 @@ func (s *session) shouldShed(shard int) bool {
 	s.share.activity.Record(now, s.gateway.shares.activities)
 	maxDelay := s.share.activity.GetMaxDelay()
 	oldest, upstream := s.pipeline.findOldest(shard)
-	isInputLate := now-arrivedAt >= maxDelay && s.backlog.HasLaterInput()
-	if !isInputLate && (oldest == nil || arrivedAt-s.gateway.memory.ConvertToUptime(oldest.receivedAt) < maxDelay) {
+	isInputLate := now-arrivedAt >= maxDelay
+	followsLateOperation := oldest != nil && arrivedAt-s.gateway.memory.ConvertToUptime(oldest.receivedAt) >= maxDelay
+	if !isInputLate && !followsLateOperation {
 		return false
 	}
 	// A client that waits for anything else, such as a silent shard or a credit, has not exceeded the share.
@@ -60,7 +61,8 @@ func (s *session) shouldShed(shard int) bool {
 		isBehind, waitingCount = true, max(waitingCount, int(upstream.referenceCount.Load()))
 	}
 	return isBehind && s.share.shedder.ShouldRefuse(now, fairshare.LateRequest{
-		ConnectionID: s.ID, MaxDelay: maxDelay, Progress: math.MaxInt64, ConnectionCount: waitingCount,
+		ConnectionID: s.ID, HasLaterInput: followsLateOperation || s.backlog.HasLaterInput(),
+		MaxDelay: maxDelay, Progress: math.MaxInt64, ConnectionCount: waitingCount,
 	})
 }
 

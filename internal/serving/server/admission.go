@@ -89,11 +89,11 @@ func (a *admission) shouldShed(share *share, class *trafficClass) bool {
 	if progress > now-arrivedAt { // Otherwise the backlog may be that of a failover, after which the next must be as quick.
 		share.scheduler.hasBulkInput.Store(true)
 	}
-	if now-arrivedAt < maxDelay || !c.Backlog.HasLaterInput() {
+	if now-arrivedAt < maxDelay {
 		return false
 	}
 	return share.shedder.ShouldRefuse(now, fairshare.LateRequest{
-		ConnectionID: c.session.ID, IsShared: c.session.IsShared, MaxDelay: maxDelay, Progress: progress,
+		ConnectionID: c.session.ID, IsShared: c.session.IsShared, HasLaterInput: c.Backlog.HasLaterInput(), MaxDelay: maxDelay, Progress: progress,
 		ConnectionCount: 1 + queuedCount + jobCount,
 	})
 }

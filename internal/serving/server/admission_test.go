@@ -173,6 +173,25 @@ func TestBurstAfterStallAndBulkLoadAreNotRefused(t *testing.T) {
 	}
 }
 
+func TestDiskReadsAlternateBetweenAccounts(t *testing.T) {
+	runServer(t, withUsers(config.Account{Name: "heavy"}, config.Account{Name: "light"}), func(f *fixture) {
+		light, heavy := f.connectAs("light"), f.connectSenders("heavy", 64, 0)
+		f.Engine.ReadDelay = time.Second
+		for index, s := range heavy {
+			s.send(fmt.Sprintf("TRANSFER {a}%d {a}from {a}to 1", index))
+			for batch := range 20 {
+				s.send(fmt.Sprintf("TRANSFER {a}%d.%d {a}from {a}to 1", index, batch))
+			}
+		}
+		light.send("TRANSFER {a}light {a}from {a}to 1")
+		// It waits for one round of reads, and then for its own three.
+		if time.Sleep(7 * time.Second); len(light.takeReplies()) != 1 {
+			t.Error("the light account's payment waits behind the disk reads of all other connections")
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestSaturatingAccountsShareByPriority(t *testing.T) {
 	runServer(t, withUsers(config.Account{Name: "heavy"}, config.Account{Name: "preferred", Priority: 3}), func(f *fixture) {
 		heavy, preferred := f.connectSenders("heavy", 1, 2*slowLogCapacity), f.connectSenders("preferred", 1, 2*slowLogCapacity)

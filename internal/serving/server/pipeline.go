@@ -121,9 +121,9 @@ func (p *pipeline) flush() {
 func (p *pipeline) startPrefetch(group *executor.Group) {
 	if !p.executor.TryPrefetch(group) {
 		p.permit.acquire(p.permit.class, true)
-		p.permit.share.diskTurn.Lock()
-		defer p.permit.share.diskTurn.Unlock()
+		p.permit.share.diskTurn <- struct{}{}
 		p.executor.WaitAndPrefetch(group)
+		<-p.permit.share.diskTurn
 	}
 }
 

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,7 +34,7 @@ type share struct {
 	// processor time, and is limited only for the disk's sake.
 	singlePayment *trafficClass
 	// diskTurn lets one connection at a time wait for the node's limit on disk reads, so that accounts alternate there.
-	diskTurn sync.Mutex
+	diskTurn chan struct{}
 }
 
 type shareMetrics struct {
@@ -43,7 +42,7 @@ type shareMetrics struct {
 }
 
 func newShare(owner *scheduler, account config.Account, metrics shareMetrics) *share {
-	s := &share{scheduler: owner, lane: eventloop.Lane{Weight: cmp.Or(account.Priority, 1)}, metrics: metrics}
+	s := &share{scheduler: owner, lane: eventloop.Lane{Weight: cmp.Or(account.Priority, 1)}, metrics: metrics, diskTurn: make(chan struct{}, 1)}
 	if account.RateLimit > 0 {
 		s.limiter = rate.NewLimiter(rate.Limit(account.RateLimit), account.RateLimit)
 	}
