@@ -36,6 +36,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Thousands of connections with one payment each](unpipelined-requests.md)
 - [Large requests beside payments](large-requests.md)
 - [Keeping bursts away from payments and heartbeats](client-isolation.md)
+- [A fair share for each account](fair-shares.md)
 - [Bounding the memory of clients](client-memory.md)
 
 ## Distant regions

@@ -47,5 +47,5 @@ Allowing 64 MiB of pipelined payments in the executor in place of 16 lowered the
 
 ## Known limits
 
-- A burst of payments delays other payments. That is overload.
+- A burst of payments delays other payments. That is overload, which [fair-shares.md](fair-shares.md) confines to one account.
 - Sixteen requests after a payment run in its class, whatever they are.
