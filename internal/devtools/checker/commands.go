@@ -26,7 +26,7 @@ const (
 const registerField = "value"
 
 // refusalCodes are the errors that docs/commands.md defines as "not executed".
-var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "IOERR", "DISKFULL", "EXECABORT", "UNAVAILABLE", "NOSESSION", expiredCode}
+var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "IOERR", "DISKFULL", "OVERLOAD", "EXECABORT", "UNAVAILABLE", "NOSESSION", expiredCode}
 
 // issueTimeCode is the Operation.Error of a request whose issued_at_ms is far from the primary's clock.
 const issueTimeCode = "ISSUED_AT"
