@@ -21,8 +21,6 @@ const (
 // LateRequest describes a request that has waited for its account's turn.
 type LateRequest struct {
 	ConnectionID int64
-	// IsShared marks the connection of a gateway, which stands for several.
-	IsShared bool
 	// HasLaterInput says that the client has sent more without waiting for the reply.
 	HasLaterInput bool
 	// MaxDelay is MaxSharedDelay or MaxSoleDelay, which the request has exceeded.
@@ -63,7 +61,7 @@ func (s *Shedder) ShouldRefuse(now time.Duration, request LateRequest) bool {
 	if now-s.lastLateAt > request.MaxDelay+recoveryPeriod {
 		s.overloadStart, s.isOverloaded = now, false
 	}
-	if request.IsShared || request.ConnectionID != s.lastConnectionID {
+	if request.ConnectionID != s.lastConnectionID {
 		s.lastConnectionID, s.lastLateAt = request.ConnectionID, now
 	}
 	s.isOverloaded = s.isOverloaded || min(s.lastLateAt-s.overloadStart, request.Progress) >= GracePeriod
@@ -71,8 +69,8 @@ func (s *Shedder) ShouldRefuse(now time.Duration, request LateRequest) bool {
 		return false
 	}
 	// Connections become late together. Refusing them together would leave the node idle for RefusalDuration.
-	// At this pace at most a third are being refused. Each also loses its backlog, so that suffices for any excess.
+	// At this pace at most a fifth are being refused. Each also loses its backlog, so that suffices for any excess.
 	const maxCatchUp = 5 * time.Millisecond
-	s.nextRefusalAt = max(s.nextRefusalAt, now-maxCatchUp) + 2*RefusalDuration/time.Duration(max(1, request.ConnectionCount))
+	s.nextRefusalAt = max(s.nextRefusalAt, now-maxCatchUp) + 4*RefusalDuration/time.Duration(max(1, request.ConnectionCount))
 	return true
 }

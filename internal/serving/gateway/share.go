@@ -58,7 +58,7 @@ func (s *session) shouldShed(shard int) bool {
 	isBehind, waitingCount := s.socket.IsLoopBehind()
 	isBehind = isBehind && isInputLate
 	if upstream != nil && upstream.class != classDedicated && upstream.CountBacklog() > maxSharedCount {
-		isBehind, waitingCount = true, max(waitingCount, int(upstream.referenceCount.Load()))
+		isBehind, waitingCount = true, max(waitingCount, 2*int(upstream.referenceCount.Load())) // A refusal here leaves the client's backlog.
 	}
 	return isBehind && s.share.shedder.ShouldRefuse(now, fairshare.LateRequest{
 		ConnectionID: s.ID, HasLaterInput: followsLateOperation || s.backlog.HasLaterInput(),

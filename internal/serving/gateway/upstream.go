@@ -162,7 +162,7 @@ func (p *upstreamPool) open(key upstreamKey) *upstream {
 	ctx, cancel := context.WithCancel(p.ctx)
 	opened := &upstream{upstreamKey: key, close: cancel, memory: p.memory}
 	options := routing.StreamOptions{Identity: key.identity.Value(), HasStandby: key.class != classDedicated, WriteInterval: routing.BatchingInterval, Memory: opened}
-	if options.IsShared = options.HasStandby; options.HasStandby {
+	if options.HasStandby {
 		opened.acquire()
 		context.AfterFunc(ctx, func() { p.retiredCount.Add(-1) })
 	}

@@ -44,8 +44,6 @@ type Client struct {
 	AcceptsDeferred bool
 	// FollowsSplits is set by CLIENT CAPA splits.
 	FollowsSplits bool
-	// IsShared is set by CLIENT CAPA shared.
-	IsShared bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -190,7 +188,6 @@ func (c *Client) RunClient(operands [][]byte) {
 			c.AcceptsRedirect = c.AcceptsRedirect || isKeyword(name, "redirect")
 			c.AcceptsDeferred = c.AcceptsDeferred || isKeyword(name, "deferred")
 			c.FollowsSplits = c.FollowsSplits || isKeyword(name, "splits")
-			c.IsShared = c.IsShared || isKeyword(name, "shared")
 		}
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode nothing is cached before

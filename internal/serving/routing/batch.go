@@ -18,7 +18,8 @@ type skippedRequest struct {
 	// skippedAt is the time of the batch's first skip.
 	skippedAt time.Time
 	// overloadReply is nil unless the request was refused for an overload.
-	overloadReply []byte
+	// uncertainReply is its form for a write with an identity.
+	overloadReply, uncertainReply []byte
 }
 
 // Add makes request the last of the batch. Call it before Stream.Submit.
@@ -46,7 +47,10 @@ func (b *Batch) IsOverloaded() bool {
 
 func (b *Batch) skipFrom(index int, overloadReply []byte) {
 	for current := b.firstSkipped.Load(); current == nil || index < current.index; current = b.firstSkipped.Load() {
-		replacement := &skippedRequest{index, time.Now(), overloadReply}
+		replacement := &skippedRequest{index: index, skippedAt: time.Now(), overloadReply: overloadReply}
+		if overloadReply != nil {
+			replacement.uncertainReply = qualifyOverload(overloadReply)
+		}
 		if current != nil {
 			replacement.skippedAt = current.skippedAt
 		}

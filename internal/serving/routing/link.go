@@ -118,7 +118,7 @@ func (s *linkSet) getLink(address string) *link {
 	s.byAddress[address] = l
 	go func() {
 		var err error
-		if l.socket, l.clock, err = s.shard.dialer.connectWithClock(l.ctx, address, s.options.Identity, s.options.listCapabilities()...); err == nil {
+		if l.socket, l.clock, err = s.shard.dialer.connectWithClock(l.ctx, address, s.options.Identity, "deferred"); err == nil {
 			close(l.opened)
 			err = l.readReplies()
 		}

@@ -38,11 +38,18 @@ func (r *Request) RefuseForOverload(reply []byte) {
 	case r.IsWrite && r.MayHaveExecuted:
 		r.Abandon(errorcode.Uncertain, "its retry failed with "+getErrorMessage(reply))
 		return
-	case r.IsWrite && r.IsIdempotent:
-		reply = EncodeError(errorcode.QualifyForResend(getErrorMessage(reply)))
+	case !r.IsWrite || !r.IsIdempotent:
+	case r.GetOverloadReply() != nil:
+		reply = r.batch.firstSkipped.Load().uncertainReply
+	default:
+		reply = qualifyOverload(reply)
 	}
 	r.Reply, r.isFinished = reply, true
 	r.number.release()
+}
+
+func qualifyOverload(reply []byte) []byte {
+	return EncodeError(errorcode.QualifyForResend(getErrorMessage(reply)))
 }
 
 // recordOverloadLocked follows a reply that IsOverload. After an earlier refusal for another cause,

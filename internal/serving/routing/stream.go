@@ -43,20 +43,11 @@ type StreamOptions struct {
 	Identity Identity
 	// HasStandby keeps a connection to every voter, so that a failover waits for no handshake.
 	HasStandby bool
-	// IsShared says that the stream carries the requests of many clients, so a node does not take its backlog for a bulk load.
-	IsShared bool
 	// WriteInterval is the least time between partial batches while many requests are in flight.
 	// It saves both ends system calls and packets, and adds half of itself to the mean latency.
 	WriteInterval time.Duration
 	// Memory may be nil.
 	Memory Memory
-}
-
-func (o *StreamOptions) listCapabilities() []string {
-	if o.IsShared {
-		return []string{"deferred", "shared"}
-	}
-	return []string{"deferred"}
 }
 
 // Stream executes requests on a shard's primary, once each and in the order of submission.

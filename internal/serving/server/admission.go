@@ -93,7 +93,7 @@ func (a *admission) shouldShed(share *share, class *trafficClass) bool {
 		return false
 	}
 	return share.shedder.ShouldRefuse(now, fairshare.LateRequest{
-		ConnectionID: c.session.ID, IsShared: c.session.IsShared, HasLaterInput: c.Backlog.HasLaterInput(), MaxDelay: maxDelay, Progress: progress,
+		ConnectionID: c.session.ID, HasLaterInput: c.Backlog.HasLaterInput(), MaxDelay: maxDelay, Progress: progress,
 		ConnectionCount: 1 + queuedCount + jobCount,
 	})
 }

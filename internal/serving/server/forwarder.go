@@ -102,7 +102,7 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.streams[key] == nil {
-		options := routing.StreamOptions{Identity: key.identity, IsShared: true}
+		options := routing.StreamOptions{Identity: key.identity}
 		if key.hasPayment {
 			options.HasStandby, options.WriteInterval = true, routing.BatchingInterval
 		}

@@ -67,7 +67,9 @@ func (p *pipeline) beginRequest(bufferedSize int) {
 // acquirePermit returns once the connection may work on a request of class requested.
 func (p *pipeline) acquirePermit(requested *trafficClass, mayBlock bool) {
 	class := p.permit.classify(requested)
-	if p.stream.IsRefusing() || p.admission.refusal != nil {
+	if p.admission.refusal != nil {
+		class = p.permit.share.refused
+	} else if p.stream.IsRefusing() {
 		class = p.permit.share.local
 	}
 	if class != p.permit.class && (p.permit.class != nil || len(p.replies.Buffer) > 0 && mayBlock) {
@@ -110,7 +112,9 @@ func (p *pipeline) flush() {
 			group.submit(p.executor, p.permit.class)
 		}
 	}
-	if len(p.replies.Buffer) > 0 {
+	if len(p.replies.Buffer) > 0 && p.admission.refusal != nil {
+		p.replies.Buffer = p.client.Output.QueueReplies(p.replies.Buffer) // TLS yields one record at a time, whose refusals then share a write.
+	} else if len(p.replies.Buffer) > 0 {
 		p.replies.Buffer = p.client.Output.SendReplies(p.replies.Buffer)
 	}
 	p.replyMemory.Resize(0)

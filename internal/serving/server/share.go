@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"time"
 
@@ -33,6 +34,8 @@ type share struct {
 	// singlePayment is a payment that arrived alone. It takes microseconds of
 	// processor time, and is limited only for the disk's sake.
 	singlePayment *trafficClass
+	// refused requests are so cheap that the event loop answers them itself.
+	refused *trafficClass
 	// diskTurn lets one connection at a time wait for the node's limit on disk reads, so that accounts alternate there.
 	diskTurn chan struct{}
 }
@@ -50,6 +53,7 @@ func newShare(owner *scheduler, account config.Account, metrics shareMetrics) *s
 	s.local = (&trafficClass{maxLoopInputSize: 1 << 10}).startPool(1, maxWorkerCount)
 	s.data = (&trafficClass{share: s, maxPendingSize: maxPendingDataSize}).startPool(1, maxWorkerCount)
 	s.pipelinedPayment = (&trafficClass{share: s, maxLoopInputSize: 8 << 10, maxPendingSize: fairshare.MaxWindowSize}).startPool(halfCount, maxWorkerCount)
+	s.refused = &trafficClass{pool: s.local.pool, maxLoopInputSize: math.MaxInt}
 	s.singlePayment = new(trafficClass).startPool(maxWorkerCount, maxWorkerCount)
 	return s
 }
