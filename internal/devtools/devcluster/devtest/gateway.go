@@ -20,8 +20,14 @@ func StartGateway(t testing.TB, addresses []string, flags ...string) string {
 // StartGatewayProcess is StartGateway for a test that sends signals. A --listen among flags replaces the ephemeral port.
 func StartGatewayProcess(t testing.TB, addresses []string, flags ...string) (address string, gateway *exec.Cmd) {
 	t.Helper()
+	return StartGatewayBinary(t, BuildBinary(t), addresses, flags...)
+}
+
+// StartGatewayBinary is StartGatewayProcess for another build.
+func StartGatewayBinary(t testing.TB, binary string, addresses []string, flags ...string) (address string, gateway *exec.Cmd) {
+	t.Helper()
 	arguments := []string{"gateway", "--listen", "127.0.0.1:0", "--address", strings.Join(addresses, ",")}
-	gateway = exec.CommandContext(t.Context(), BuildBinary(t), append(arguments, flags...)...)
+	gateway = exec.CommandContext(t.Context(), binary, append(arguments, flags...)...)
 	log, err := gateway.StderrPipe()
 	if err := errors.Join(err, gateway.Start()); err != nil {
 		t.Fatal(err)
