@@ -173,7 +173,7 @@ func (c *checker) checkSplitProgress(p *process, progress *shard.Progress) {
 	}
 	if progress.CommittedOwnership != p.progress.CommittedOwnership {
 		for _, fork := range progress.CommittedOwnership.ListForks() {
-			if !c.clusterShard.cluster.shards[fork.Child].clusterShard.creation.oracle.hasMovedSlots() {
+			if shards := c.clusterShard.cluster.shards; fork.Child >= len(shards) || !shards[fork.Child].clusterShard.creation.oracle.hasMovedSlots() {
 				c.failf("H1", "node=%s takes fork=%+v as committed", p.id, fork)
 			}
 		}

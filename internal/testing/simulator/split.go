@@ -257,7 +257,7 @@ func (sp *splitter) callSource(view planner.SplitView, call func(*protocol.Repli
 		poll = func() {
 			switch result, err := call(p.replica, sp.request); {
 			case result != nil:
-				p.tracef(p.id, "  split=%s: %+v", sp.request.ID, *result)
+				p.tracef(p.id, "  split=%s: fork=%+v reason=%q", sp.request.ID, result.Fork, result.Reason)
 				sp.recordResult(p, *result)
 				sp.links.transmit(sp.request.Source, clientSide, func() {
 					if sp.now >= sp.stoppedUntil {
