@@ -148,6 +148,9 @@ func (o *Output) getStallDuration() time.Duration {
 	return o.ready.GetStallDuration()
 }
 
+// IsBlocked reports whether the kernel takes no more replies, because the client does not read them.
+func (o *Output) IsBlocked() bool { return o.getStallDuration() > 0 }
+
 // HasPending reports whether the replies of some entry have not been delivered.
 func (o *Output) HasPending() bool {
 	o.mutex.Lock()

@@ -174,7 +174,7 @@ func (c *connection) ReadInput(buffer []byte) (int, error) {
 // recordArrival sets the session's view of the input that was just read, which followsPause if the socket was empty before.
 func (c *connection) recordArrival(followsPause bool) (startsBurst bool) {
 	s := &c.session
-	if s.receivedAt = time.Now(); followsPause && c.IsBetweenRequests() && !c.Output.HasUnsent() {
+	if s.receivedAt = time.Now(); followsPause && c.IsBetweenRequests() && !c.Output.IsBlocked() {
 		s.pauseIndex++
 	}
 	s.hasNewInput = true

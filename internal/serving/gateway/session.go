@@ -32,7 +32,7 @@ type session struct {
 	receivedAt time.Time
 	// burstIndex changes whenever the client may have finished writing a pipeline.
 	burstIndex uint64
-	// pauseIndex changes whenever the gateway has read all complete requests, and written all known replies.
+	// pauseIndex changes whenever the gateway has read all complete requests, and the client takes its replies.
 	pauseIndex uint64
 	// hasNewInput is set from a read until its first operation with a key.
 	hasNewInput bool

@@ -38,7 +38,8 @@ func (a *admission) recordRead(now time.Duration, beginsBurst bool) {
 		c.pipeline.permit.hasQueued = true // It has waited for the event loop.
 	}
 	// A client that writes its whole pipeline before it reads has not seen replies that are still unsent.
-	if a.refusal != nil && beginsBurst && !c.pipeline.stream.IsResumable() && now-a.refusal.startedAt >= fairshare.RefusalDuration && c.Output.IsIdle() {
+	if a.refusal != nil && beginsBurst && !c.pipeline.stream.IsResumable() && now-a.refusal.startedAt >= fairshare.RefusalDuration &&
+		!c.Output.HasPending() && !c.Output.IsBlocked() {
 		a.refusal = nil
 	}
 }

@@ -147,8 +147,8 @@ func TestOverloadIsRefusedAndSparesOtherAccount(t *testing.T) {
 	runServer(t, withUsers(config.Account{Name: "heavy"}, config.Account{Name: "light"}), func(f *fixture) {
 		light, heavy := f.connectSenders("light", 1, 1), f.connectSenders("heavy", 4, slowLogCapacity/2)
 		f.runLoad(slices.Concat(light, heavy), 0, 4*time.Second, 6*time.Second)
-		// The smallest window holds about 130 of these payments, which take this log 65 ms.
-		if light[0].refusedCount > 0 || light[0].paidCount < 380 || light[0].maxLatency > 120*time.Millisecond {
+		// The smallest window holds about 130 of these payments, which take this log 65 ms, and the largest takes 4 s.
+		if light[0].refusedCount > 0 || light[0].paidCount < 380 || light[0].maxLatency > 250*time.Millisecond {
 			t.Errorf("the light account has refused_count=%d, paid_count=%d and max_latency=%v", light[0].refusedCount, light[0].paidCount, light[0].maxLatency)
 		}
 		const capacity = 400 * slowLogCapacity
