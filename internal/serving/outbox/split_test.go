@@ -254,7 +254,7 @@ func TestSlotsOfOneShardPayEachOtherAtOnceAfterASplit(t *testing.T) {
 	c.split("{0}")
 	c.expect("TRANSFER {0}after {0}a {0b}a 2", "*3 ok @3 @0")
 	c.expect("TRANSFER {0b}after {0b}a {0}a 4", "*3 ok @0 @3")
-	c.expect("TRANSFER {0}before {0}a {0b}a 1", "*3 duplicate @3 @0")
+	c.expect("TRANSFER {0}before {0}a {0b}a 1", "*3 duplicate @0 @0")
 	c.expectBalances(101, 99, 100, 100)
 }
 
@@ -266,7 +266,7 @@ func TestChildFinishesItsPaymentsWhileTheSourceAndAnotherShardAreDown(t *testing
 	c.split("{0}")
 	c.isLost = func(delivery channel.Delivery) bool { return delivery.Source == 0 || delivery.Destination != 1 }
 	c.run(time.Second)
-	c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 duplicate @3 @1")
+	c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 duplicate @0 @1")
 	c.expect("TRANSFER {0}queued {0}a {2}a 4", "*2 pending @3")
 	c.isLost = nil
 	c.run(5 * time.Second)
