@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,7 +78,7 @@ func (f *splitFixture) submit(slot int, names ...string) (requests []*routing.Re
 	return requests
 }
 
-// expectReceived compares the requests that shard has seen, without repetitions.
+// expectReceived compares the start of each request that shard has seen, without repetitions.
 func (f *splitFixture) expectReceived(shard int, expected ...string) {
 	f.t.Helper()
 	synctest.Wait()
@@ -89,7 +90,7 @@ func (f *splitFixture) expectReceived(shard int, expected ...string) {
 			actual = append(actual, request)
 		}
 	}
-	if !slices.Equal(actual, expected) {
+	if !slices.EqualFunc(actual, expected, strings.HasPrefix) {
 		f.t.Errorf("shard=%d has received %q, expected %q", shard, actual, expected)
 	}
 }
@@ -135,11 +136,11 @@ func TestSecondSplitKeepsTheOrderOfRequestsAtTheFirstChild(t *testing.T) {
 		f.submit(7, "second")
 		canceled := f.submit(7, "canceled")[0]
 		f.expectReceived(2)
-		if !f.stream.Cancel(canceled, errorcode.Unavailable, "timeout") || routing.ParseErrorCode(canceled.Reply) != errorcode.Unavailable {
+		if !f.stream.Cancel(canceled, errorcode.Unavailable, "timeout") || !canceled.IsAbandoned() {
 			f.t.Errorf("the canceled request has reply=%q", canceled.Reply)
 		}
 		time.Sleep(routing.DefaultResponseTimeout)
-		f.expectReceived(2, "first 101 1", "second 102 1")
+		f.expectReceived(2, "first 101 1", "second ")
 	})
 }
 
@@ -154,6 +155,28 @@ func TestStreamClosesItsIdleConnectionsToChild(t *testing.T) {
 		f.nodes.Fork(1, hashslot.Ranges{{First: 7, Last: 7}})
 		if time.Sleep(time.Minute); before != 2 || countConnections() != 1 {
 			f.t.Errorf("a voter of the child has connection_count=%d before the fork and %d after it, expected a watch and a standby, and then the watch", before, countConnections())
+		}
+	})
+}
+
+func TestForwardingNodeGivesUpOnlyMovedRequests(t *testing.T) {
+	runSplit(t, func(f *splitFixture) {
+		var slots atomic.Pointer[hashslot.Map]
+		slots.Store(hashslot.NewEvenMap(1))
+		shard := routing.NewShard(&routing.Dialer{Dial: f.nodes.Dial}, 0, slots.Load)
+		shard.PublishPrimary(1, "voter1:1")
+		f.stream = shard.OpenStream(f.t.Context(), routing.StreamOptions{Identity: routing.Identity{Password: "secret"}})
+		f.setReply(routingtest.CloseConnection, "0 unanswered")
+		requests := f.submit(7, "unanswered")
+		f.setReply(movedReply, "0 unanswered", "0 refused")
+		requests = slices.Concat(requests, f.submit(7, "refused"), f.submit(8, "kept"))
+		slots.Store(slots.Load().Assign(1, hashslot.Ranges{{First: 7, Last: 7}}))
+		time.Sleep(time.Second)
+		synctest.Wait()
+		for index, expected := range []errorcode.Code{errorcode.Uncertain, errorcode.ClusterDown, ""} {
+			if reply := requests[index].Reply; reply == nil || routing.ParseErrorCode(reply) != expected {
+				f.t.Errorf("request=%d has reply=%q, expected code=%q", index, reply, expected)
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/valkey-io/valkey-go"
@@ -73,7 +74,7 @@ func (c *Cluster) followNode(address string) (hasReceived bool) {
 		var changes map[int]shardDescription
 		if received != nil {
 			changes, err = c.pollRoutes(socket, received)
-		} else if changes, err = c.waitForRoutes(socket); errors.As(err, new(*valkey.ValkeyError)) && !hasReceived {
+		} else if changes, err = c.waitForRoutes(socket); err != nil && strings.Contains(err.Error(), "unknown command") {
 			received = map[int]shardDescription{}
 			changes, err = c.pollRoutes(socket, received)
 		}

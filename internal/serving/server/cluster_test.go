@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/valkey-io/valkey-go"
 
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor/executortest"
@@ -189,4 +190,29 @@ func TestPrimaryThatLostItsShardDoesNotListItself(t *testing.T) {
 			f.connect().send("CLUSTER SLOTS").expectReplies(expected)
 		})
 	}
+}
+
+func TestRoutesSubscriptionListsOnlyChanges(t *testing.T) {
+	voters := new(VoterWatch)
+	runServer(t, Options{Voters: voters}, func(f *fixture) {
+		publish := func(change func(*topology.Routes)) {
+			routes := f.routes.Load().Clone()
+			change(routes)
+			f.routes.Store(routes)
+			voters.Observe(routes, 1)
+		}
+		publish(func(routes *topology.Routes) { routes.Shards[0].Nodes = nil })
+		c := f.connect()
+		c.send("CASCADE.ROUTES -1", "CASCADE.ROUTES 60000").expectReplies("-ERR",
+			"[ 0 [2 7  []] 1 [2 1 self:6379 [[far:6379 reader remote] [other:6379 voter home] [self:6379 voter home]]]]")
+		c.send("CASCADE.ROUTES 60000")
+		publish(func(routes *topology.Routes) { routes.Shards[1].Unavailable = []string{"far"} })
+		c.expectNoReply()
+		publish(func(routes *topology.Routes) { routes.AddShard(2).Source = &topology.SplitSource{Shard: 1} })
+		c.expectReplies("[ 2 [2 0  []  1]]")
+		publish(func(routes *topology.Routes) {
+			routes.Slots = routes.Slots.Assign(2, hashslot.Ranges{{First: 9000, Last: 9000}})
+		})
+		c.send("CASCADE.ROUTES 60000").expectReplies(`[{"initial_shard_count":2,"splits":{"2":[[9000,9000]]}}]`)
+	})
 }
