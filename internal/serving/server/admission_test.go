@@ -201,3 +201,14 @@ func TestSaturatingAccountsShareByPriority(t *testing.T) {
 		}
 	})
 }
+
+func TestForwardedOverloadRedirectsRestOfPipeline(t *testing.T) {
+	runSuccession(t, withUsers(config.Account{Name: "limited", RateLimit: 4}), func(s *succession) {
+		c := s.former.connectAs("limited")
+		s.successor.connectAs("limited").sendAndExpect([]string{"MSET {a}1 10 {a}2 0 {a}3 0", "EXISTS {a}", "EXISTS {a}"}, "OK", "0", "0")
+		s.former.Follow(2, "other")
+		c.sendAndExpect([]string{"INCR {a}n", "TRANSFER {a}p1 {a}1 {a}2 10", "TRANSFER {a}p2 {a}2 {a}3 10"}, "1", movedToOther, movedToOther)
+		time.Sleep(time.Second)
+		s.successor.connectAs("limited").sendAndExpect([]string{"MGET {a}1 {a}n", "EXISTS {a}p1 {a}p2"}, "[10 1]", "0")
+	})
+}
