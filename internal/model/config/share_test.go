@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"strings"
 	"testing"
 )
@@ -12,7 +13,10 @@ func TestInvalidSharesAreNamed(t *testing.T) {
 		"the same priority":   {Users: Accounts{{Name: "a", Priority: 2}, {Name: "a"}}},
 		"only users":          {Operators: Accounts{{Name: "a", RateLimit: 1}}},
 	} {
-		if err := (&Cluster{Security: security}).validate("cluster.yaml", nil); err == nil || !strings.Contains(err.Error(), expected) {
+		var v validator
+		v.checkShares("users", security.Users, true)
+		v.checkShares("operators", security.Operators, false)
+		if err := errors.Join(v.errors...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected %q in it", err, expected)
 		}
 	}
