@@ -84,7 +84,7 @@ func (c *cluster) runShards(shardCount int, addShard func(config) (script func()
 		config := drawConfig(c.random)
 		config.relayCount, config.readerCount = min(config.relayCount, 1), min(config.readerCount, 1)
 		config.formatVersion = shard.MaxFormatVersion
-		if c.drawChance(0.15) {
+		if c.drawChance(0.15) && c.payers.holders == nil {
 			config.formatVersion = shard.MinFormatVersion
 		}
 		scripts = append(scripts, addShard(config))

@@ -68,3 +68,9 @@ func TestSplitPaymentSeeds(t *testing.T) {
 	runClusterSeeds(t, RunSplitPayments, "leg_across_fork_of_payer", "leg_across_fork_of_payee", "started_split_of_child", "refunded_leg", "checked_cut",
 		"repaired_lost_debit", "repaired_lost_credit", "repair_by_heirs")
 }
+
+func TestAccountSeeds(t *testing.T) {
+	t.Parallel()
+	runClusterSeeds(t, RunAccounts, "placed_hold", "captured_hold", "released_hold", "expired_hold", "checked_insufficient", "statement_line", "past_balance",
+		"reply_currency", "reply_frozen", "reply_holdended", "reply_exceedshold", "refunded_leg", "repaired_lost_debit", "leg_across_fork_of_payer")
+}

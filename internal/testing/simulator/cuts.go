@@ -3,7 +3,6 @@ package simulator
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.com/cascade/internal/model/channel"
@@ -15,6 +14,9 @@ import (
 
 func (c *cluster) recordClockOffset(n *node) {
 	c.minClockOffset, c.maxClockOffset = min(c.minClockOffset, n.clockOffset), max(c.maxClockOffset, n.clockOffset)
+	if c.payers.holders != nil && n.clockOffset.Abs() > maxRightClockOffset {
+		c.payers.holders.wrongClocks[n] = true
+	}
 }
 
 // hasOrderedFrameTimes reports whether the conditions hold under which docs/backup.md promises that a cut by time is consistent.
@@ -140,7 +142,7 @@ func (l *ledger) readShardState(shardIndex int, position gtid.Position) shardSta
 	state := shardState{position: position, channels: l.shards[shardIndex].readChannelsAt(position), surpluses: map[*account]uint64{}}
 	for _, a := range l.payers.accounts {
 		if stored, exists := contents.keys.Get(a.key); exists {
-			value, _ := strconv.ParseInt(stored.value[1:], 10, 64) // readBalance has checked it.
+			value, _, _ := decodeBalance([]byte(stored.value)) // readBalance has checked it.
 			if state.surpluses[a] = uint64(value); l.balances[a][0].value == a.openingBalance {
 				state.surpluses[a] -= uint64(a.openingBalance)
 			}

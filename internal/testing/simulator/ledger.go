@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.com/cascade/internal/model/frame"
@@ -44,11 +43,13 @@ type transaction struct {
 // balance is the value of an account from a transaction on.
 type balance struct {
 	transaction
-	value int64
+	value  int64
+	freeze byte
 }
 
 type record struct {
 	transaction
+	key   string
 	value []byte
 }
 
@@ -76,7 +77,7 @@ func (c *cluster) readLedger() *ledger {
 				case written != nil:
 					l.readBalance(current, written, writes.Write)
 				case writes.Kind == writeset.PutRecord || writes.Kind == writeset.PutTimedRecord:
-					l.records[shardIndex] = append(l.records[shardIndex], record{current, writes.Value})
+					l.records[shardIndex] = append(l.records[shardIndex], record{current, string(writes.Key), writes.Value})
 				case writes.Kind == writeset.EndTransaction:
 					current.id.Sequence++
 				}
@@ -107,17 +108,19 @@ func (s *simulation) hasLostWrites() bool {
 }
 
 func (l *ledger) readBalance(current transaction, written *account, write writeset.Write) {
-	value, err := strconv.ParseInt(string(write.Value[min(1, len(write.Value)):]), 10, 64)
-	if err != nil || write.Kind != writeset.Put || write.Value[0] != stringPrefix {
+	value, freeze, ok := decodeBalance(write.Value)
+	if !ok || write.Kind != writeset.Put || (write.Value[0] == stringPrefix) != (written.currency == "") {
 		l.failf("ledger", "gtid=%s has a write of kind=%s with value=%q for account=%s", current.id, write.Kind, write.Value, written.key)
 	}
 	if !l.isOwner(current, written.key) {
 		l.failf("ownership", "transaction=%s writes account=%s, which its shard does not own", current, written.key)
 	}
 	earlier := l.balances[written]
-	l.balances[written] = append(earlier, balance{current, value})
+	l.balances[written] = append(earlier, balance{current, value, freeze})
 	change := value
 	switch {
+	case len(earlier) > 0 && written.currency != "" && value == earlier[len(earlier)-1].value: // A hold or a freeze.
+		return
 	case len(earlier) > 0:
 		change -= earlier[len(earlier)-1].value
 	case value == written.openingBalance:

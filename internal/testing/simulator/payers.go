@@ -41,6 +41,7 @@ type payers struct {
 	retention time.Duration
 	// keepsJournals makes ages count from the last agreement of the channels, as on a node. Otherwise payments expire sooner.
 	keepsJournals bool
+	holders       *holders
 }
 
 // account is a key with a balance. A payee need not be opened in time.
@@ -48,6 +49,9 @@ type account struct {
 	key, tag       string
 	openingBalance int64
 	isPayer        bool
+	// currency is empty for a plain balance.
+	currency string
+	floor    int64
 }
 
 // payment is a TRANSFER, or an ATOMIC of several. Every attempt has the same text.
@@ -56,13 +60,15 @@ type payment struct {
 	isAtomic bool
 	legs     []*leg
 	replies  []reply
+	sentAt   time.Duration
 }
 
-// leg is one TRANSFER.
+// leg is one TRANSFER, or the CAPTURE of hold.
 type leg struct {
 	key      string
 	from, to *account
 	amount   int64
+	hold     *hold
 }
 
 func (l *leg) String() string {
@@ -92,6 +98,9 @@ func (p *payers) start() {
 	pay = func() {
 		if !p.isStopped && len(p.payments) < maxPaymentCount {
 			p.sendPayment(p.drawPayment(), drawElement(p.random, 1, retryCount, retryCount))
+			if p.holders != nil {
+				p.sendLedgerRequests()
+			}
 			// Bursts put several payments into one frame and one delivery.
 			p.schedule(p.drawDuration(0, drawElement(p.random, time.Millisecond, 4*interval)), pay)
 		}
@@ -104,8 +113,12 @@ func (p *payers) start() {
 
 // addAccounts adds a rich payer, a poor one, one whose balance often overflows, and a payee that is opened late.
 func (p *payers) addAccounts(tag string) {
+	if p.holders != nil {
+		p.addLedgerAccounts(tag)
+		return
+	}
 	addAccount := func(name string, balance int64, isPayer bool, delay time.Duration) {
-		added := &account{tag + name, tag, balance, isPayer}
+		added := &account{key: tag + name, tag: tag, openingBalance: balance, isPayer: isPayer}
 		p.accounts = append(p.accounts, added)
 		p.schedule(delay, func() { p.openAccount(added) })
 	}
@@ -126,7 +139,7 @@ func (p *payers) drawAccount(isSuitable func(*account) bool) *account {
 }
 
 func (p *payers) drawPayment() *payment {
-	drawn, tag := &payment{isAtomic: p.drawChance(p.atomicShare)}, drawElement(p.random, p.accounts...).tag
+	drawn, tag := &payment{isAtomic: p.drawChance(p.atomicShare), sentAt: p.now}, drawElement(p.random, p.accounts...).tag
 	legCount, prefix := 1, ""
 	if drawn.isAtomic {
 		legCount, prefix = 1+p.random.IntN(3), " DO 5 "
@@ -136,11 +149,15 @@ func (p *payers) drawPayment() *payment {
 		isLocal, needsPayer := p.drawChance(0.15), p.drawChance(0.7)
 		added := &leg{key: tag + p.formatPaymentID(), amount: int64(firstAmount + len(p.legs))}
 		added.from = p.drawAccount(func(a *account) bool { return a.isPayer && a.tag == tag })
+		name, source := "TRANSFER", added.from.key
+		if added.hold = p.drawHold(tag); added.hold != nil {
+			name, source, added.from = "CAPTURE", added.hold.key, added.hold.from
+		}
 		added.to = p.drawAccount(func(a *account) bool {
 			return a != added.from && (a.tag == tag) == isLocal && (a.isPayer || !needsPayer)
 		})
 		p.legs, drawn.legs = append(p.legs, added), append(drawn.legs, added)
-		drawn.text += fmt.Sprintf("%sTRANSFER %s %s %s %d", prefix, added.key, added.from.key, added.to.key, added.amount)
+		drawn.text += fmt.Sprintf("%s%s %s %s %s %d", prefix, name, added.key, source, added.to.key, added.amount)
 	}
 	p.payments = append(p.payments, drawn)
 	return drawn

@@ -56,6 +56,7 @@ func (c *cluster) checkPayments() {
 	l := c.readLedger()
 	l.checkHistory(settledAt)
 	l.checkCut("conservation", l.readLastCut())
+	l.checkAccounts()
 	l.countOutcomes()
 	l.countSplitLegs()
 }
@@ -105,8 +106,8 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 	l.checkFrameTimes()
 	l.checkCuts()
 	for _, a := range l.payers.accounts {
-		if !l.hasOwnerLostWrites(a.key) && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < 0 }) {
-			l.failf("overdraft", "account=%s has had a negative balance", a.key)
+		if !l.hasOwnerLostWrites(a.key) && slices.ContainsFunc(l.balances[a], func(b balance) bool { return b.value < a.floor }) {
+			l.failf("overdraft", "account=%s has had a balance below floor=%d", a.key, a.floor)
 		}
 	}
 }
@@ -175,7 +176,7 @@ func (l *ledger) isRejected(p *payment, rejected *leg, debit, refund transaction
 	}
 	balances := l.balances[rejected.to]
 	couldRefuse := func(t transaction) bool {
-		return len(balances) == 0 || balances[0].id.Sequence > t.id.Sequence || l.wouldOverflow(rejected.to, amount, t.committedAt, t.committedAt)
+		return len(balances) == 0 || balances[0].id.Sequence > t.id.Sequence || l.wouldOverflow(rejected.to, amount, t.committedAt, t.committedAt) || l.breaksRule(rejected, t)
 	}
 	if l.isOwner(debit, rejected.to.key) {
 		return len(p.legs) > 1 && couldRefuse(debit)
@@ -205,7 +206,7 @@ func (l *ledger) checkReply(p *payment, r reply) {
 			isTrue = hasCommitted(m.debits) && l.isCovered(m.debits[0], words[1:2]) && len(m.refunds) == 0 && (isCredited || isBlocked && !l.couldKnowOfBlock(moved, r.sentAt))
 		case "pending":
 			isTrue = hasCommitted(m.debits) && l.isCovered(m.debits[0], words[1:2])
-		case "-INSUFFICIENT", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED":
+		case "-INSUFFICIENT", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED", "-CURRENCY", "-FROZEN", "-NOHOLD", "-HOLDENDED", "-EXCEEDSHOLD":
 			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds) || isBlocked) || strings.Contains(r.text, "EXPIRED")
 		case "-EXPIRED", "-FAILURE", "-UNCERTAIN":
 			isTrue = true

@@ -232,6 +232,7 @@ func (s *server) proposeFrame(header frame.Header, first gtid.Sequence, payload 
 	if last.Sequence+1 != first || last.Epoch != header.Epoch {
 		return shard.ErrNotPrimary
 	}
+	s.recordClockState()
 	header.Time = s.shardClock.ReadHybrid()
 	return s.replica.Propose(frame.Build(last, header, payload))
 }

@@ -13,7 +13,10 @@ import (
 
 // RunSplitPayments is RunSplits with the payments and checks of RunCluster. A burst of requests meets each fork.
 func RunSplitPayments(seed uint64, trace io.Writer) (Statistics, error) {
-	c := newCluster(newEnvironment(newRandom(seed), trace))
+	return newCluster(newEnvironment(newRandom(seed), trace)).runSplitPayments()
+}
+
+func (c *cluster) runSplitPayments() (Statistics, error) {
 	c.payers.tagCount, c.payers.atomicShare, c.links.addedLatency = 4, 0.5, drawMilliseconds(c.random, 5, 20, 60)
 	// A blocked amount, which is likely beside such accounts, prevents a split.
 	c.payers.hasFullAccounts = c.drawChance(0.3)
