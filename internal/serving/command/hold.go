@@ -127,7 +127,7 @@ func (e *execution) reserveAmount(call *Call) (status paymentStatus, deadlineMs 
 		}
 		return paymentInsufficient, 0, err
 	}
-	deadlineMs = max(e.transaction.Clock().ComputeDeadline(time.Duration(operands.timeoutMs)*time.Millisecond).UnixMilli(), horizonMs+operands.timeoutMs)
+	deadlineMs = max(e.transaction.Clock().ComputeDeadline(time.Duration(operands.timeoutMs)*time.Millisecond).UnixMilli(), horizonMs+LedgerClockInterval.Milliseconds()+operands.timeoutMs)
 	deadlineMs = (deadlineMs/holdBucketMs + 1) * holdBucketMs
 	err = e.addToBucket(operands.from, payer.account, deadlineMs, operands.amount)
 	e.putAccount(operands.from, payer.account)

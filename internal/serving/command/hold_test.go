@@ -37,7 +37,7 @@ func TestHoldsAgreeWithModel(t *testing.T) {
 		switch choice := random.IntN(20); {
 		case choice < 10 || len(holds) == 0:
 			timeout, hold, expected := time.Duration(1+random.IntN(60000))*time.Millisecond, &expectedHold{amount: amount, status: "insufficient"}, "-INSUFFICIENT..."
-			if hold.deadline = store.Now.Latest.Add(timeout).Truncate(bucket).Add(bucket); balance-held-amount >= floor {
+			if hold.deadline = store.Now.Latest.Add(timeout + command.LedgerClockInterval).Truncate(bucket).Add(bucket); balance-held-amount >= floor {
 				hold.status, expected = "held", "*2 ok..."
 			}
 			expectReply(t, connection, fmt.Sprintf("HOLD {a}h%d {a}x %d TIMEOUT %d", len(holds), amount, timeout.Milliseconds()), expected)
@@ -74,6 +74,24 @@ func TestHoldStaysEndedIfClockGoesBack(t *testing.T) {
 	expectReply(t, connection, "RELEASE {a}h1", "-HOLDENDED the hold has ended with status=expired")
 	expectReply(t, connection, "HOLD {a}h2 {a}x 10 TIMEOUT 1000", "*2 ok...")
 	expectReply(t, connection, "HGET {a}h2 status", "held")
+}
+
+// The shard that a split makes starts its steady clocks at the time of its last record.
+func TestHoldsAgeWhileSteadyClocksAreBehindHorizon(t *testing.T) {
+	connection := newConnection()
+	store := connection.Store
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	expectReply(t, connection, "HOLD {a}inherited {a}x 1 TIMEOUT 1000", "*2 ok...")
+	store.Now.Earliest = store.Now.Earliest.Add(-time.Hour)
+	expectReply(t, connection, "HOLD {a}new {a}x 1 TIMEOUT 1000", "*2 ok...")
+	for _, expected := range []string{"held", "expired"} {
+		store.Now.Latest = store.Now.Latest.Add(999 * time.Millisecond)
+		if err := store.GetInterpreter().AdvanceLedgerClock(store, 999*time.Millisecond); err != nil {
+			t.Fatal(err)
+		}
+		expectReply(t, connection, "HGET {a}inherited status", expected)
+		expectReply(t, connection, "HGET {a}new status", expected)
+	}
 }
 
 func TestBusyAccountIsSweptInBackground(t *testing.T) {

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"time"
+
 	"example.com/cascade/internal/model/shardclock"
 )
 
@@ -9,6 +11,9 @@ import (
 // A split leaves the element on both sides.
 //
 //	prefixLedgerClock -> hold horizon, closed time (varints)
+
+// LedgerClockInterval is how often a primary must call AdvanceLedgerClock. A shard with accounts commits a frame this often, even if it is idle.
+const LedgerClockInterval = 500 * time.Millisecond
 
 var ledgerClockKey = []byte{prefixLedgerClock}
 
@@ -91,10 +96,13 @@ func (i *Interpreter) MayHaveAccounts() bool {
 }
 
 // AdvanceLedgerClock commits the present time in transaction, if the shard has accounts. An error is as for Execute.
-func (i *Interpreter) AdvanceLedgerClock(transaction Transaction) error {
+// elapsed is at most the monotonic time since the stored clock was written. Holds age by that much even while the
+// steady clocks are behind the horizon, as they are after a restart of all voters, a restore or a split.
+func (i *Interpreter) AdvanceLedgerClock(transaction Transaction, elapsed time.Duration) error {
 	e := i.begin(transaction, nil)
 	err := e.loadLedgerClock()
-	if err == nil && i.state.ledgerClock.isStored {
+	if cache := &i.state.ledgerClock; err == nil && cache.isStored {
+		cache.holdHorizonMs = max(cache.holdHorizonMs, min(cache.holdHorizonMs+elapsed.Milliseconds(), transaction.Clock().Latest.UnixMilli()))
 		e.putLedgerClock()
 		err = e.sweepBusyAccounts()
 	}

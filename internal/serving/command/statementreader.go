@@ -20,6 +20,12 @@ type statementLine struct {
 	recordKey []byte
 }
 
+// Announcer is a Reader that can overlap its reads.
+type Announcer interface {
+	// AnnounceKeys lists the keys of the next Get and of those that will probably follow it.
+	AnnounceKeys(keys [][]byte)
+}
+
 // pageReference locates a page, and stands for the tree below it.
 type pageReference struct {
 	number uint64
@@ -161,10 +167,34 @@ func (r *statementReader) readLines(count int) (lines []statementLine, err error
 		if last := len(r.lines) - 1; last >= 0 {
 			lines, r.lines = append(lines, r.lines[last]), r.lines[:last]
 		} else {
+			r.announcePages(count - len(lines))
 			_, err = r.readNewestPage()
 		}
 	}
+	if announcer, isAnnouncer := r.reader.(Announcer); isAnnouncer {
+		var keys [][]byte
+		for _, line := range lines {
+			if line.kind != lineOpening {
+				keys = append(keys, line.recordKey)
+			}
+		}
+		announcer.AnnounceKeys(keys)
+	}
 	return lines, err
+}
+
+// announcePages announces those of the known pages that the next lineCount lines probably have.
+func (r *statementReader) announcePages(lineCount int) {
+	const usualLinesPerPage = 2
+	if announcer, isAnnouncer := r.reader.(Announcer); isAnnouncer {
+		var keys [][]byte
+		for _, tree := range slices.Backward(r.trees) {
+			if r.trees[len(r.trees)-1].number-tree.number <= uint64(lineCount/usualLinesPerPage) {
+				keys = append(keys, r.getPageKey(tree))
+			}
+		}
+		announcer.AnnounceKeys(keys)
+	}
 }
 
 func (r *statementReader) hasMore() bool { return len(r.lines) > 0 || len(r.trees) > 0 }

@@ -9,34 +9,34 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
-const (
-	// ledgerClockInterval adds to the delay with which a hold times out. A shard with accounts commits a frame this often, even if it is idle.
-	ledgerClockInterval = 500 * time.Millisecond
-	// minLedgerClockInterval paces the frames that WaitUntilClosed asks for.
-	minLedgerClockInterval = 10 * time.Millisecond
-)
+// minLedgerClockInterval paces the frames that WaitUntilClosed asks for.
+const minLedgerClockInterval = 10 * time.Millisecond
 
 func (p *pipeline) needsLedgerClock() bool {
 	return p.overlay != nil && p.interpreter.MayHaveAccounts()
 }
 
-// proposeLedgerClock precedes the requests of a step, so that none sees a hold horizon that is older than ledgerClockInterval.
+// proposeLedgerClock precedes the requests of a step, so that none sees a hold horizon that is older than command.LedgerClockInterval.
 func (p *pipeline) proposeLedgerClock() {
 	if !p.needsLedgerClock() {
 		return
 	}
 	age := p.now.Sub(p.ledgerClockAt)
-	if age < minLedgerClockInterval || !p.isLedgerClockRequested.Swap(false) && age < ledgerClockInterval {
+	if age < minLedgerClockInterval || !p.isLedgerClockRequested.Swap(false) && age < command.LedgerClockInterval {
 		return
 	}
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
-	p.ledgerClockAt = p.now
+	var elapsed time.Duration
+	if p.ledgerClockAt = p.now; !p.ledgerClockWrittenAt.IsZero() {
+		elapsed = p.now.Sub(p.ledgerClockWrittenAt)
+	}
 	p.transaction.beginWithoutRequest(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay)
 	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 	// After a failed read, the next interval tries again.
-	if err := p.interpreter.AdvanceLedgerClock(p.transaction); err == nil && p.transaction.Size() > 0 {
+	if err := p.interpreter.AdvanceLedgerClock(p.transaction, elapsed); err == nil && p.transaction.Size() > 0 {
+		p.ledgerClockWrittenAt = p.now.Add(-(elapsed % time.Millisecond))
 		p.overlay.add(p.last+1, p.transaction.Pending())
 		p.transaction.clearOwnWrites()
 		p.sealSystemTransaction()

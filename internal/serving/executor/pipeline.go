@@ -47,8 +47,8 @@ type pipeline struct {
 	// last is the sequence of the newest transaction in the overlay.
 	last         gtid.Sequence
 	recentWrites recentWrites
-	// ledgerClockAt is when this overlay has last advanced the ledger's clock, or zero.
-	ledgerClockAt time.Time
+	// ledgerClockAt is when this overlay has last tried to advance the ledger's clock, and ledgerClockWrittenAt when it has done so. Both start at zero.
+	ledgerClockAt, ledgerClockWrittenAt time.Time
 
 	queue      []*Group
 	deferred   deferredQueue
@@ -214,7 +214,7 @@ func (p *pipeline) updateOverlay() {
 	}
 	settings := p.settings
 	settings.GetOwnership = func() *split.Ownership { return p.progress.Ownership }
-	p.interpreter, p.ledgerClockAt = command.NewInterpreter(settings), time.Time{}
+	p.interpreter, p.ledgerClockAt, p.ledgerClockWrittenAt = command.NewInterpreter(settings), time.Time{}, time.Time{}
 	p.inheritedSequence.Store(uint64(p.controlFrames.trim(p.last)))
 	p.servingEpoch.Store(uint64(p.epoch))
 }
@@ -276,7 +276,7 @@ func (p *pipeline) getTimeout() time.Duration {
 	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork:
 		return timeoutCheckInterval
 	case p.needsLedgerClock():
-		return max(p.ledgerClockAt.Add(ledgerClockInterval).Sub(p.now), 1)
+		return max(p.ledgerClockAt.Add(command.LedgerClockInterval).Sub(p.now), 1)
 	default:
 		return 0
 	}

@@ -82,7 +82,7 @@ func (e *Executor) IsSmallRead(call *command.Call) bool {
 func (e *Executor) readWithGuard(call *command.Call, replies *resp.Writer, check func() error) error {
 	start := len(replies.Buffer)
 	err := e.engine.View(func(view storage.Reader) error {
-		return command.ExecuteRead(call, e.settings.Shard, &guardedReader{&meteredReader{Reader: view}, check}, replies)
+		return command.ExecuteRead(call, e.settings.Shard, newAnnouncingReader(view, check), replies)
 	})
 	if err == nil {
 		err = check()

@@ -85,6 +85,8 @@ type importer struct {
 	startedAt    time.Time
 	accounts     []*account
 	accountsByID map[string]*account
+	// currencies maps each currency in upper case and without punctuation to its spelling.
+	currencies map[string]string
 	// repeatedLines holds the lines of the payments whose key an earlier one has.
 	repeatedLines map[int]bool
 	isUnsorted    bool
@@ -98,7 +100,8 @@ type importer struct {
 
 // Run imports the files. It fails if a row was invalid and not skipped, if one was refused, or if the stored totals differ.
 func Run(ctx context.Context, options Options) (Report, error) {
-	i := &importer{Options: options, startedAt: time.Now(), accountsByID: map[string]*account{}, repeatedLines: map[int]bool{}, report: Report{Totals: map[string]*Total{}}}
+	i := &importer{Options: options, startedAt: time.Now(), accountsByID: map[string]*account{}, repeatedLines: map[int]bool{}, currencies: map[string]string{}}
+	i.report.Totals = map[string]*Total{}
 	if !strings.Contains(options.AccountKeyTemplate, "$id") || !strings.Contains(options.PaymentKeyTemplate, "$id") {
 		return i.report, errors.New("--account-key and --payment-key must contain $id; put them in single quotes")
 	}
@@ -113,6 +116,8 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	case i.report.InvalidRowCount > 0 && !options.SkipsInvalid:
 		// A payment cannot be added before later ones, and its absence shifts the balances of the earlier ones.
 		err = fmt.Errorf("invalid_row_count=%d, so nothing was imported; correct those rows, or leave them out with --skip-invalid", i.report.InvalidRowCount)
+	case len(i.accounts) == 0:
+		err = fmt.Errorf("file=%s has no valid row", options.AccountsPath)
 	case options.Connect != nil:
 		err = i.sendFiles(ctx)
 	}

@@ -106,17 +106,20 @@ func (i *importer) addAccount(row ledgerfile.Row) error {
 	case "t", "true", "yes", "1":
 		added.Frozen = "both"
 	}
-	switch err := cmp.Or(checkID("key", id), balanceErr, floorErr); {
+	foldedCurrency := strings.ToUpper(strings.Trim(added.Currency, ".,;:"))
+	switch err, spelling := cmp.Or(checkID("key", id), balanceErr, floorErr), i.currencies[foldedCurrency]; {
 	case err != nil:
 		return err
 	case !command.IsCurrencyCode([]byte(added.Currency)):
 		return fmt.Errorf("currency=%.40q is not 1 to %d printable ASCII characters; --currency gives a default", added.Currency, command.MaxCurrencySize)
 	case !slices.Contains([]string{"none", "debit", "credit", "both"}, added.Frozen):
 		return fmt.Errorf("frozen=%.40q is not none, debit, credit or both", added.Frozen)
+	case spelling != "" && spelling != added.Currency:
+		return fmt.Errorf("currency=%q is spelled %q in an earlier row, and two spellings would be two currencies", added.Currency, spelling)
 	case i.accountsByID[id] != nil:
 		return fmt.Errorf("key=%q repeats line=%d", id, i.accountsByID[id].line)
 	}
-	i.accountsByID[id], i.accounts = added, append(i.accounts, added)
+	i.accountsByID[id], i.accounts, i.currencies[foldedCurrency] = added, append(i.accounts, added), added.Currency
 	return nil
 }
 
@@ -146,9 +149,9 @@ func (i *importer) parsePayment(row ledgerfile.Row) (payment, error) {
 	case parsed.timeMs <= 0 || parsed.timeMs > i.startedAt.UnixMilli():
 		return parsed, fmt.Errorf("time=%s is not between 1970 and now", time.UnixMilli(parsed.timeMs).UTC().Format(time.RFC3339))
 	case parsed.from == nil:
-		return parsed, fmt.Errorf("from=%.80q is no valid row of the accounts file", fromID)
+		return parsed, fmt.Errorf("from=%+.80q is no valid row of the accounts file", fromID)
 	case parsed.to == nil:
-		return parsed, fmt.Errorf("to=%.80q is no valid row of the accounts file", toID)
+		return parsed, fmt.Errorf("to=%+.80q is no valid row of the accounts file", toID)
 	case parsed.from == parsed.to:
 		return parsed, errors.New("from and to are the same account")
 	case parsed.from.Currency != parsed.to.Currency:

@@ -34,6 +34,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	}{
 		{input: "key,currency,balance\nzoë,EUR,5", expected: "2" + row},
 		{input: "\ufeffsep=;\r\nAccounts, \"May\r\n\r\nBalance;Note;Account ID;Currency;;\r\n;;;;;\r\n5;\"a;b\";zoë;EUR;;\r\n", expected: "6" + row},
+		{input: "key,currency,balance\rzoë,EUR,5\r", expected: "2" + row},
 		{input: utf16, expected: "2" + row},
 		{input: " id  | currency | balance\n-----+----------+--------\n zoë | EUR      |       5\n(1 row)\n\n", expected: "3" + row},
 		{input: "key,currency,balance,floor\nkey,currency,balance,floor\nzoë,EUR,5,\\N\n", expected: "3" + row},

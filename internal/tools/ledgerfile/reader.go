@@ -75,6 +75,9 @@ type reader struct {
 func (r *reader) readAll(yield func(Row) bool) error {
 	const previewSize = 4 << 10
 	start, _ := r.input.Peek(previewSize) // The next read reports an error.
+	if bytes.Contains(start, []byte("\r")) && !bytes.Contains(start, []byte("\n")) { // A spreadsheet on macOS can end lines so.
+		r.input = bufio.NewReaderSize(newlineReader{r.input}, maxLineSize)
+	}
 	switch text := bytes.TrimSpace(start); {
 	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0")), bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		return errors.New("it is a workbook or an archive; save it as CSV, or unpack it")
@@ -82,11 +85,18 @@ func (r *reader) readAll(yield func(Row) bool) error {
 		return errors.New(`it is a JSON array; write one object on each line, as "jq -c .[]" does`)
 	case bytes.HasPrefix(text, []byte("{")):
 		return r.readObjects(yield)
-	case bytes.Contains(text, []byte("\r")) && !bytes.Contains(start, []byte("\n")):
-		return errors.New("its lines end in CR alone; save it with LF or CRLF")
 	default:
 		return r.readTable(yield)
 	}
+}
+
+// newlineReader replaces each CR by LF.
+type newlineReader struct{ io.Reader }
+
+func (r newlineReader) Read(buffer []byte) (int, error) {
+	size, err := r.Reader.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("\r"), []byte("\n")))
+	return size, err
 }
 
 // readLine returns io.EOF only after the last line.
