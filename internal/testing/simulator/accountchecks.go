@@ -107,6 +107,13 @@ func (l *ledger) breaksRule(moved *leg, t transaction) bool {
 	return moved.from.currency != moved.to.currency || payee.freeze&frozenCredit != 0
 }
 
+// awaitsReversal reports whether credit is one that a forced failover has kept from before it. A deposed primary may have made it
+// while its successor, which is lost, refused the payment for a freeze. Only the repair takes it back.
+func (l *ledger) awaitsReversal(credit transaction) bool {
+	last := l.shards[credit.shardIndex].checker.getLastCommitted()
+	return l.payers.holders != nil && l.hasLostWrites[credit.shardIndex] && credit.id.Epoch.Generation() < last.Epoch.Generation()
+}
+
 func (c *accountChecker) getClockSpread() time.Duration { return c.maxClockOffset - c.minClockOffset }
 
 // isSurelyActive reports whether the timeout of h cannot have passed when t was built. One wrong clock among three voters or more changes nothing.

@@ -87,7 +87,7 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 	for _, p := range l.payers.payments {
 		isAffected := l.isAffectedByLoss(p)
 		for _, moved := range p.legs {
-			if l.checkCounts(moved); !isAffected {
+			if l.checkCounts(moved, repairedAt <= l.now); !isAffected {
 				l.checkOrder(moved)
 			}
 		}
@@ -112,8 +112,8 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 	}
 }
 
-func (l *ledger) checkCounts(moved *leg) {
-	if m := l.getMovements(moved); len(m.debits) > 1 || len(m.credits) > 1 || len(m.refunds) > 1 || len(m.credits) > 0 && len(m.refunds) > 0 {
+func (l *ledger) checkCounts(moved *leg, isRepaired bool) {
+	if m := l.getMovements(moved); len(m.debits) > 1 || len(m.credits) > 1 || len(m.refunds) > 1 || len(m.credits) > 0 && len(m.refunds) > 0 && (isRepaired || !l.awaitsReversal(m.credits[0])) {
 		l.failf("exactly-once", "%s has debit_count=%d credit_count=%d refund_count=%d", moved, len(m.debits), len(m.credits), len(m.refunds))
 	}
 }
