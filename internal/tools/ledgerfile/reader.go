@@ -74,7 +74,7 @@ type reader struct {
 
 func (r *reader) readAll(yield func(Row) bool) error {
 	const previewSize = 4 << 10
-	start, _ := r.input.Peek(previewSize) // The next read reports an error.
+	start, _ := r.input.Peek(previewSize)                                            // The next read reports an error.
 	if bytes.Contains(start, []byte("\r")) && !bytes.Contains(start, []byte("\n")) { // A spreadsheet on macOS can end lines so.
 		r.input = bufio.NewReaderSize(newlineReader{r.input}, maxLineSize)
 	}
