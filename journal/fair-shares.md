@@ -26,7 +26,7 @@ The backlog waited in five queues, which the designs below met one after another
 | Fair queueing inside the executor | Its overlay is trimmed by the oldest queued request, and the log behind it would stay one queue. Not built. |
 | A fixed, smaller window | 1 MiB in 74 ms of a commit across regions is 12,000 payments/s. Not built. |
 | Classes for each account, and a window that follows the latency | Kept. With 8 connections p99 fell from 102 to 59 ms on the busy machine. With 1,000 it was 713 ms. |
-| Lanes in the event loop | Kept. The busy machine showed no gain, probably because the load's one core was saturated. Their gain alone is unmeasured. |
+| Lanes in the event loop | Kept. The busy machine seemed to show no gain, because the load's one core was saturated: a light client in a process of its own had 48 ms where the one beside the load had 1,335. The first table's 1,000 connections include that error, and the gain of lanes alone is unmeasured. |
 | Refuse by the age of the unread input | Kept. One `SIOCINQ` dates all input that has piled up. On 8 connections it refused nothing until `SO_RCVLOWAT` grew the receive buffer. |
 | The node refuses a gateway's shared upstream | It refuses every client behind it at once. Removed by "Make refusals cheaper, and leave a gateway's backlog to the gateway". |
 | The gateway and the Go client repeat a refusal with a backoff | A stream repeats its whole queue, and the caller learns nothing. Not built. |
@@ -55,6 +55,9 @@ Each cell has the light account's p99 in ms, and the served share of the capacit
 **Refusing costs throughput, and waiting does not.** A backlog is read in large batches, while a refused connection that has caught up costs a read and a
 write for each packet, as a served one does. The kept design refuses within 1 s, answers refusals on the event loop, and lets them share a write.
 [Performance](../docs/performance.md#overload) has its figures.
+
+On the busy machine, alternating closed loops of one account gave 130,000, 238,000 and 224,000 payments/s before, and 238,000, 199,000 and 212,000 after, which is too disturbed
+to rank them. At 20,000 unpipelined payments/s the primary took 0.99, 1.23 and 1.27 cores before, and 1.26, 1.20 and 1.19 after.
 
 ## Wrong guesses
 
