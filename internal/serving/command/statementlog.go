@@ -23,7 +23,7 @@ import (
 //	position: page number << 8 | the line's offset in that page
 
 // maxTailSize keeps two usual accounts within one set of storage's cache. journal/statements.md compares other sizes.
-var maxTailSize = 64
+const maxTailSize = 64
 
 const (
 	positionOffsetBits = 8
