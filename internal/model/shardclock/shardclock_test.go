@@ -156,3 +156,27 @@ func TestFirstPrimaryStartsAtTheTimeOfTheMajority(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadlineIsNeitherEarlyNorLate(t *testing.T) {
+	const timeout, step = time.Hour, 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		offsets  [voterCount]time.Duration
+		downtime time.Duration
+	}{
+		"right clocks": {}, "fast primary": {offsets: [voterCount]time.Duration{day}}, "slow primary": {offsets: [voterCount]time.Duration{-day}}, "after a stop": {downtime: day},
+	} {
+		runVoters(t, test.offsets, func(v *voters) {
+			for index := range voterCount {
+				v.startVoter(index, time.Now().Add(-test.downtime))
+			}
+			v.exchangeReadings(time.Second, voterCount)
+			startedAt, deadline := time.Now(), v.clocks[0].Now().ComputeDeadline(timeout)
+			for v.exchangeReadings(timeout-step, voterCount); v.clocks[0].Now().Earliest.Before(deadline); {
+				v.exchangeReadings(step, voterCount)
+			}
+			if elapsed := time.Since(startedAt); elapsed < timeout || elapsed > timeout+maxSteadyDrift+step {
+				t.Errorf("case=%q reaches its deadline after elapsed=%v, expected %v", name, elapsed, timeout)
+			}
+		})
+	}
+}

@@ -80,6 +80,11 @@ func (c *Call) IsWrite() bool { return c.flags&commandspec.FlagWrite != 0 }
 // HasPayment reports whether the call is a TRANSFER, HOLD or CAPTURE, or a transaction with one.
 func (c *Call) HasPayment() bool { return c.flags&commandspec.FlagPayment != 0 }
 
+// IsPayment reports whether the call is a TRANSFER, HOLD or CAPTURE outside a transaction.
+func (c *Call) IsPayment() bool {
+	return c.spec.Flags&commandspec.FlagPayment != 0 && c.channelResult == nil
+}
+
 // IsIdempotent reports whether the call can be re-sent after an unknown outcome.
 // An EXEC after WATCH cannot: its retry would report an abort even if it had committed.
 func (c *Call) IsIdempotent() bool {

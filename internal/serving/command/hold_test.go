@@ -1,11 +1,14 @@
 package command_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -76,6 +79,18 @@ func TestHoldStaysEndedIfClockGoesBack(t *testing.T) {
 	expectReply(t, connection, "HGET {a}h2 status", "held")
 }
 
+func TestHoldIgnoresWallClockOfPrimary(t *testing.T) {
+	connection := newConnection()
+	store := connection.Store
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	expectReply(t, connection, "HOLD {a}h {a}x 1 TIMEOUT 1000", "*2 ok...")
+	store.Now.Latest = store.Now.Latest.Add(time.Hour)
+	if err := store.GetInterpreter().AdvanceLedgerClock(store, command.LedgerClockInterval); err != nil {
+		t.Fatal(err)
+	}
+	expectReply(t, connection, "HGET {a}h status", "held")
+}
+
 // The shard that a split makes starts its steady clocks at the time of its last record.
 func TestHoldsAgeWhileSteadyClocksAreBehindHorizon(t *testing.T) {
 	connection := newConnection()
@@ -92,6 +107,29 @@ func TestHoldsAgeWhileSteadyClocksAreBehindHorizon(t *testing.T) {
 		expectReply(t, connection, "HGET {a}inherited status", expected)
 		expectReply(t, connection, "HGET {a}new status", expected)
 	}
+}
+
+// A forced failover has lost two captures and one of their holds, and the payee's shard has kept their credits.
+func TestRepairEndsHoldsOfRestoredCaptures(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Configure(command.Settings{GetSlots: func() *hashslot.Map { return hashslot.NewEvenMap(2) }})
+	expectReply(t, connection, "ACCOUNT.OPEN {b}x CURRENCY EUR FLOOR -100", "*2 ok...")
+	expectReply(t, connection, "HOLD {b}kept {b}x 10 TIMEOUT 1000", "*2 ok...")
+	var batch channel.Batch
+	for _, holdKey := range []string{"{b}kept", "{b}lost"} {
+		entry := channel.Entry{Kind: channel.KindCredit, Amount: 7, Key: []byte(holdKey + "-capture"), From: []byte("{b}x"), To: []byte("{a}y"), Currency: []byte("EUR"), Hold: []byte(holdKey)}
+		batch.Entries = entry.Append(batch.Entries)
+	}
+	call, err := command.NewRestoreCall(channel.ID{Destination: 1}, batch)
+	if err := errors.Join(err, connection.Store.ExecuteCall(call), call.GetChannelResult().Err); err != nil {
+		t.Fatal(err)
+	}
+	expectReply(t, connection, "HOLD {b}lost {b}x 10 TIMEOUT 1000", "*2 duplicate...")
+	for _, holdKey := range []string{"{b}kept", "{b}lost"} {
+		expectReply(t, connection, "RELEASE "+holdKey, "-HOLDENDED the hold has ended with status=captured")
+		expectReply(t, connection, fmt.Sprintf("CAPTURE %s-capture %[1]s {a}y 7", holdKey), "*2 pending...")
+	}
+	expectReply(t, connection, "ACCOUNT.GET {b}x", "*12 balance :-14 held :0...")
 }
 
 func TestBusyAccountIsSweptInBackground(t *testing.T) {

@@ -148,7 +148,7 @@ func (g *Group) FollowsRefusal() bool { return g.burst < g.Stream.firstAcceptedB
 func (g *Group) addCost(call *command.Call) {
 	g.argumentSize += call.Size()
 	g.hasPayment = g.hasPayment || call.HasPayment()
-	if call.Name() != "transfer" {
+	if !call.IsPayment() {
 		g.argumentCount += call.ArgumentCount()
 	}
 	g.mayBeLarge, g.precomputation = g.Len() == 0 && call.MayBeLarge(), nil

@@ -43,10 +43,10 @@ func (p *pipeline) proposeLedgerClock() {
 	}
 }
 
-// MayCloseSoon reports whether the statements in storage are not complete up to the Unix time timeMs, but should be within timeout.
-func (e *Executor) MayCloseSoon(timeMs int64, timeout time.Duration) bool {
+// MayCloseSoon reports whether the statements in storage are not complete up to the Unix time timeMs, and that is at most maxLead in the future.
+func (e *Executor) MayCloseSoon(timeMs int64, maxLead time.Duration) bool {
 	closedMs, err := command.ReadClosedTime(e.engine)
-	return err == nil && closedMs != 0 && closedMs < timeMs && timeMs < e.shardClock.Now().Latest.Add(timeout).UnixMilli()
+	return err == nil && closedMs != 0 && closedMs < timeMs && timeMs < e.shardClock.Now().Latest.Add(maxLead).UnixMilli()
 }
 
 // WaitUntilClosed returns once the statements in storage are complete up to the Unix time timeMs, or ctx has ended.

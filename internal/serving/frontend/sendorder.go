@@ -12,7 +12,7 @@ type Request struct {
 	IsDataRead, IsRecordable bool
 	// MayBeResent is set if a library may have sent it, or the request that it precedes, on an earlier connection.
 	MayBeResent bool
-	// isPayment marks a TRANSFER outside a transaction.
+	// isPayment marks a TRANSFER, HOLD or CAPTURE outside a transaction.
 	isPayment bool
 }
 
@@ -20,7 +20,7 @@ type Request struct {
 func (r *Request) Describe(call *command.Call) {
 	r.IsWrite, r.IsIdempotent, r.VerifiesFraming = call.IsWrite(), call.IsIdempotent(), call.MayBeLarge()
 	r.SetSlot(call.Slot())
-	r.IsDataRead, r.MayBeResent, r.isPayment = !r.IsWrite, call.MayBeResent(), call.Name() == "transfer"
+	r.IsDataRead, r.MayBeResent, r.isPayment = !r.IsWrite, call.MayBeResent(), call.IsPayment()
 	// A retry of an idempotent transaction would repeat its reads after its writes.
 	r.RecordsReply = r.IsWrite && call.Name() == "exec"
 }

@@ -81,7 +81,7 @@ func (q *forwardQueue) tryForward(x *exchange) bool {
 		request := &forwardedRequest{exchange: x, call: call, stream: stream, queuedAt: now}
 		request.Request.Request = &routing.Request{GetDeadline: func() time.Time { return now.Add(forwardTimeout) }}
 		request.Describe(call)
-		request.outlivesInput = call.Name() == "transfer" || !call.MayOverwrite()
+		request.outlivesInput = call.IsPayment() || !call.MayOverwrite()
 		for _, earlier := range slices.Backward(q.requests[q.sentCount:]) {
 			if !request.IsWrite || !request.RecordReplyOf(&earlier.Request) {
 				break

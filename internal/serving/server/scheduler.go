@@ -153,7 +153,7 @@ func (p *permit) observeRequest(arguments [][]byte, bufferedSize int) {
 		name = arguments[1]
 	}
 	p.credit, p.bufferedSize = max(0, p.credit-1), bufferedSize
-	if isKeyword(name, "transfer") {
+	if isKeyword(name, "transfer") || isKeyword(name, "hold") || isKeyword(name, "capture") {
 		p.credit = 1 + paymentCredit
 	}
 }

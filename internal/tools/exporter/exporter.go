@@ -67,6 +67,8 @@ type exporter struct {
 	// mutex guards the rest, and each shard's changes.
 	mutex    sync.Mutex
 	manifest Manifest
+	// scannedShare counts 2^cursorBits for each shard that is scanned.
+	scannedShare int64
 	// scanned takes the balances as the scans find them, and payments is nil if those are omitted.
 	scanned, payments *ledgerfile.Writer
 	// Each of these holds one half of payments between shards whose other half no feed has shown yet.

@@ -5,9 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/wakeup"
@@ -22,6 +26,8 @@ const (
 	retryTimeout = time.Minute
 	// cursorBits is the number of a cursor's high bits that measure the progress of a scan.
 	cursorBits = 20
+	// An export runs about 2^maxScanBits scans at once, and at least two for each shard.
+	maxScanBits = 3
 )
 
 // shardExport reads one shard.
@@ -34,7 +40,6 @@ type shardExport struct {
 	// position is how far the feed has been read. It must reach the sequence of required.
 	position, required client.Token
 	changes            map[string]*balanceChange
-	scannedShare       int64
 }
 
 // balanceChange is what the feed has written to a key.
@@ -75,45 +80,56 @@ func (s *shardExport) readPage(ctx context.Context, cursor string) client.Reply 
 	}
 }
 
+// scanKeys scans several ranges of hashes at once, because each record costs a disk read.
 func (s *shardExport) scanKeys(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	rangeBits := max(maxScanBits-bits.Len(uint(len(s.shards)-1)), 1)
+	for index := range uint64(1) << rangeBits {
+		group.Go(func() error { return s.scanRange(ctx, index<<(64-rangeBits), (index+1)<<(64-rangeBits)-1) })
+	}
+	return group.Wait()
+}
+
+// scanRange relies on a cursor being the XXH3 hash of the first key to visit.
+func (s *shardExport) scanRange(ctx context.Context, first, last uint64) error {
 	var pending []ledgerfile.Payment
-	for cursor := ""; cursor != "0"; {
-		page, err := routing.ParseArray(s.readPage(ctx, "0"+cursor), 3)
+	isOwn := func(fields []string) bool {
+		return len(fields) == 0 || xxh3.HashString(fields[0]) <= last && s.getOwner(fields[0]) == s
+	}
+	for isDone := false; !isDone; {
+		page, err := routing.ParseArray(s.readPage(ctx, strconv.FormatUint(first, 10)), 3)
 		if err != nil {
-			return fmt.Errorf("scan from cursor=%s: %w", "0"+cursor, err)
+			return fmt.Errorf("scan from cursor=%d: %w", first, err)
 		}
-		cursor, _ = page[0].ToString()
+		cursor, _ := page[0].ToString()
 		balanceRows, balanceErr := page[1].ToArray()
 		paymentRows, paymentErr := page[2].ToArray()
-		position, err := strconv.ParseUint(cursor, 10, 64)
+		next, err := strconv.ParseUint(cursor, 10, 64)
 		err = errors.Join(err, balanceErr, paymentErr)
 		s.mutex.Lock()
 		for index := 0; index < len(balanceRows) && err == nil; index++ {
 			fields, _ := balanceRows[index].AsStrSlice() // parseAccount checks their number.
 			var account ledgerfile.Account
-			if account, err = parseAccount(fields); err == nil && s.getOwner(account.Key) == s {
+			if account, err = parseAccount(fields); err == nil && isOwn(fields) {
 				s.scanned.WriteAccount(account)
 			}
 		}
 		for index := 0; index < len(paymentRows) && err == nil; index++ {
-			fields, _ := paymentRows[index].AsStrSlice()
-			pending, err = s.addScannedPayment(fields, pending)
+			if fields, _ := paymentRows[index].AsStrSlice(); isOwn(fields) {
+				pending, err = s.addScannedPayment(fields, pending)
+			}
 		}
-		s.reportProgress(position - 1) // The last cursor is 0.
+		end := min(next-1, last) // The last cursor is 0.
+		s.scannedShare += int64(end>>(64-cursorBits)) - int64(first>>(64-cursorBits))
+		if first, isDone = next, end == last; isDone {
+			s.scannedShare++
+		}
+		s.OnProgress("exporting", s.scannedShare, int64(len(s.shards))<<cursorBits)
 		if s.mutex.Unlock(); err != nil {
 			return err
 		}
 	}
 	return s.waitForOutcomes(ctx, pending)
-}
-
-func (s *shardExport) reportProgress(position uint64) {
-	s.scannedShare = int64(position>>(64-cursorBits)) + 1
-	var done int64
-	for _, other := range s.shards {
-		done += other.scannedShare
-	}
-	s.OnProgress("exporting", done, int64(len(s.shards))<<cursorBits)
 }
 
 var errMalformedRow = errors.New("a row of the scan has too few fields")
@@ -128,7 +144,7 @@ func parseAccount(fields []string) (ledgerfile.Account, error) {
 		errors.Join(balanceErr, floorErr)
 }
 
-// addScannedPayment writes the payment, leaves it to the feed or to another shard, or appends it to pending.
+// addScannedPayment writes the payment, leaves it to the feed, or appends it to pending.
 func (s *shardExport) addScannedPayment(fields []string, pending []ledgerfile.Payment) ([]ledgerfile.Payment, error) {
 	const sequenceIndex = ledgerfile.PaymentStatus + 1
 	if len(fields) <= sequenceIndex {
@@ -141,7 +157,7 @@ func (s *shardExport) addScannedPayment(fields []string, pending []ledgerfile.Pa
 		Key: fields[ledgerfile.PaymentKey], From: fields[ledgerfile.PaymentFrom], To: fields[ledgerfile.PaymentTo], Amount: amount, TimeMs: timeMs, Memo: fields[ledgerfile.PaymentMemo], Status: "ok",
 	}
 	switch err := errors.Join(amountErr, timeErr, sequenceErr); {
-	case err != nil || sequence > uint64(s.scanStart.Sequence) || s.getOwner(payment.Key) != s:
+	case err != nil || sequence > uint64(s.scanStart.Sequence):
 		return pending, err
 	case fields[ledgerfile.PaymentStatus] != payment.Status:
 		return append(pending, payment), nil

@@ -41,32 +41,46 @@ type payment struct {
 	line           int
 }
 
-// visitRows reports the progress of stage in bytes. It passes visit's errors, and those of invalid rows, to onInvalid.
-func (i *importer) visitRows(ctx context.Context, stage, path string, schema ledgerfile.Schema, headers map[string]string, visit func(ledgerfile.Row) error, onInvalid func(Rejection)) error {
+// inputFile is one of the two files, whose rows become values of T.
+type inputFile[T any] struct {
+	*importer
+	path    string
+	schema  ledgerfile.Schema
+	headers map[string]string
+	// parse is called concurrently.
+	parse func(ledgerfile.Row) (T, error)
+}
+
+func (i *importer) getPaymentsFile() inputFile[payment] {
+	return inputFile[payment]{i, i.PaymentsPath, ledgerfile.Payments, i.PaymentHeaders, i.parsePayment}
+}
+
+// visitRows reports the progress of stage in bytes, unless that is empty. It passes visit's errors, and those of invalid rows, to onInvalid.
+func (f inputFile[T]) visitRows(ctx context.Context, stage string, visit func(T) error, onInvalid func(Rejection)) error {
 	const reportInterval = 4096
-	file, err := os.Open(path)
+	file, err := os.Open(f.path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
-		return fmt.Errorf("file=%s is read twice, so it must be a regular file: %w", path, cmp.Or(err, os.ErrInvalid))
+		return fmt.Errorf("file=%s is read twice, so it must be a regular file: %w", f.path, cmp.Or(err, os.ErrInvalid))
 	}
 	rowCount := 0
-	for row, err := range ledgerfile.ReadRows(file, schema, ledgerfile.Dialect{Encoding: i.Encoding, Headers: headers}) {
-		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
-			return fmt.Errorf("read file=%s: %w", path, err)
+	for row, err := range parseRows(ledgerfile.ReadRows(file, f.schema, ledgerfile.Dialect{Encoding: f.Encoding, Headers: f.headers}), f.parse) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return fmt.Errorf("read file=%s: %w", f.path, err)
 		}
 		if row.Err == nil {
-			row.Err = visit(row)
+			row.Err = visit(row.value)
 		}
 		if row.Err != nil {
-			onInvalid(Rejection{path, row.Line, row.Err.Error()})
+			onInvalid(Rejection{f.path, row.Line, row.Err.Error()})
 		}
 		if rowCount++; rowCount%reportInterval == 0 && stage != "" {
 			offset, _ := file.Seek(0, io.SeekCurrent) // A regular file has one.
-			i.OnProgress(stage, offset, info.Size())
+			f.OnProgress(stage, offset, info.Size())
 		}
 	}
 	return nil
@@ -171,21 +185,18 @@ func (i *importer) checkFiles(ctx context.Context) error {
 		i.report.InvalidRowCount++
 		i.OnRejection(rejection)
 	}
-	if err := i.visitRows(ctx, "reading accounts", i.AccountsPath, ledgerfile.Accounts, i.AccountHeaders, i.addAccount, onInvalid); err != nil || i.PaymentsPath == "" {
+	accounts := inputFile[ledgerfile.Row]{i, i.AccountsPath, ledgerfile.Accounts, i.AccountHeaders, func(row ledgerfile.Row) (ledgerfile.Row, error) { return row, nil }}
+	if err := accounts.visitRows(ctx, "reading accounts", i.addAccount, onInvalid); err != nil || i.PaymentsPath == "" {
 		return err
 	}
 	linesByKey, lastTimeMs := map[xxh3.Uint128]int{}, int64(0)
-	return i.visitRows(ctx, "reading payments", i.PaymentsPath, ledgerfile.Payments, i.PaymentHeaders, func(row ledgerfile.Row) error {
-		parsed, err := i.parsePayment(row)
-		if err != nil {
-			return err
-		}
+	return i.getPaymentsFile().visitRows(ctx, "reading payments", func(parsed payment) error {
 		hash := xxh3.HashString128(parsed.key)
 		if line, isRepeated := linesByKey[hash]; isRepeated {
-			i.repeatedLines[row.Line] = true
+			i.repeatedLines[parsed.line] = true
 			return fmt.Errorf("key=%.80q repeats line=%d", parsed.key, line)
 		}
-		linesByKey[hash], i.isUnsorted, lastTimeMs = row.Line, i.isUnsorted || parsed.timeMs < lastTimeMs, parsed.timeMs
+		linesByKey[hash], i.isUnsorted, lastTimeMs = parsed.line, i.isUnsorted || parsed.timeMs < lastTimeMs, parsed.timeMs
 		parsed.from.historyBalance += parsed.amount
 		parsed.to.historyBalance -= parsed.amount
 		i.report.addPayment(parsed.from.Currency, parsed.amount)
@@ -196,12 +207,12 @@ func (i *importer) checkFiles(ctx context.Context) error {
 // visitPayments visits the valid payments, oldest first. Only a file in another order is held in memory.
 func (i *importer) visitPayments(ctx context.Context, visit func(payment)) error {
 	var unsorted []payment
-	err := i.visitRows(ctx, "", i.PaymentsPath, ledgerfile.Payments, i.PaymentHeaders, func(row ledgerfile.Row) error {
-		if parsed, err := i.parsePayment(row); err != nil || i.repeatedLines[row.Line] {
-			return err
-		} else if i.isUnsorted {
+	err := i.getPaymentsFile().visitRows(ctx, "", func(parsed payment) error {
+		switch {
+		case i.repeatedLines[parsed.line]:
+		case i.isUnsorted:
 			unsorted = append(unsorted, parsed)
-		} else {
+		default:
 			visit(parsed)
 		}
 		return nil
