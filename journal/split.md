@@ -35,6 +35,9 @@ The new nodes copied from the log in those runs. [Performance](../docs/performan
 | simulator | A node that a recovery had fenced had no origin, and reported no forks. A recovery that was planned then lost the fork. | Its status has the forks of its log. |
 | simulator, with payments | A child could be recovered by a fork that was uncommitted on a voter of the source, which could still discard it. | Only the source's own recovery counts such a fork. |
 | simulator | A child that still followed its source looked like one with a hidden primary, so its forced failover was refused. | The check skips such nodes. |
+| a test with `failure_timeout` at 5 s | The child's voters gave a primary that had never existed its full timeout, so a fork soon after their start paused the slots for 4 s. | The fork ends that wait. |
+| simulator | In 4 of 1,500 seeds the pause exceeded its bound without a fault, once by 400 ms. An idle voter ticks every 10 ms, took a late tick for its own stall, and let worse voters race. | A child's voters tick every 3 ms until they have a primary. |
+| a tester | Holds expired 20 s late on the child, whose steady clock had started at the time of the last record. | Until the fork, the child's voters take their clocks from the source's. |
 | a tester | A retry on the child named the child in its token. | A token names the shard that wrote the transaction. |
 
 Testers are models.

@@ -131,7 +131,6 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 			}
 		})
 	}
-	status.Children, status.HeardChildren = h.removeRelatives(status.Children), h.removeRelatives(status.HeardChildren)
 	if epoch := status.Durable.GetSupersedingEpoch(); epoch != 0 {
 		status.Detail = fmt.Sprintf("fenced: the shard has continued in epoch=%d after a forced failover", epoch)
 	}

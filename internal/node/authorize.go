@@ -32,7 +32,9 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerOther, callerMember, callerChild}
 	case path == delivery.Path: // Its handler accepts only the voters of the source shard.
 		return []callerRole{callerOther, callerChild}
-	case path == "/v1/status", path == nodeapi.ClockPath:
+	case path == nodeapi.ClockPath:
+		return []callerRole{callerController, callerMember, callerChild, callerBackup, callerAdmin}
+	case path == "/v1/status":
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
 	case path == nodeapi.ViewPath, path == nodeapi.RouteFeedPath, path == nodeapi.RouteSourcePath: // A member may read as much in the store.
 		return []callerRole{callerMember}

@@ -41,17 +41,12 @@ func (h *Host) listOtherMembers() (members []topology.NodeSpec) {
 
 // pollOtherVoters returns a status for each. That of a silent voter has only its ID.
 func (h *Host) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
-	return queryOtherVoters(ctx, h, func(ctx context.Context, voter topology.NodeSpec) nodeapi.NodeStatus {
+	voters := slices.DeleteFunc(h.listOtherMembers(), func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
+	return queryMembers(ctx, voters, func(ctx context.Context, voter topology.NodeSpec) nodeapi.NodeStatus {
 		status, _ := h.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
 		status.ID = voter.ID
 		return status
 	})
-}
-
-// queryOtherVoters returns the result of query for each, from concurrent calls.
-func queryOtherVoters[Result any](ctx context.Context, h *Host, query func(context.Context, topology.NodeSpec) Result) []Result {
-	voters := slices.DeleteFunc(h.listOtherMembers(), func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
-	return queryMembers(ctx, voters, query)
 }
 
 // queryMembers returns the result of query for each of members, from concurrent calls.

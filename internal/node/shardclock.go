@@ -83,7 +83,7 @@ func (h *Host) synchronizeShardClock(ctx context.Context) {
 		interval = delays.NextBackOff()
 		isVoter := own.Role == shard.RoleVoter
 		if isVoter || !h.shardClock.IsStarted() {
-			h.applyClockReadings(queryOtherVoters(ctx, h, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
+			h.applyClockReadings(queryMembers(ctx, h.listClockVoters(), func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
 				reading, _ := client.ReadClock(ctx, voter.AdminAddress) // A silent voter has a zero reading.
 				return reading
 			}), isVoter)
@@ -97,6 +97,16 @@ func (h *Host) synchronizeShardClock(ctx context.Context) {
 			interval = delays.NextBackOff()
 		}
 	}
+}
+
+// listClockVoters returns the other voters, or until its fork those of the shard that this one follows. The inherited
+// deadlines and horizons are on that shard's steady clock, which its records alone may put far back.
+func (h *Host) listClockVoters() []topology.NodeSpec {
+	members := h.listOtherMembers()
+	if r, source := h.runtime.Load(), h.listSourceNodes(); len(source) > 0 && (r == nil || r.getProgress().Ownership == nil) {
+		members = slices.Clone(source)
+	}
+	return slices.DeleteFunc(members, func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
 }
 
 // applyClockReadings takes one reading, which may be zero, for each other voter.

@@ -145,14 +145,6 @@ func (h *Host) listRelatives() (relatives []relative) {
 	return relatives
 }
 
-// removeRelatives deletes them from ids, since they are no part of this shard's tree.
-func (h *Host) removeRelatives(ids []string) []string {
-	relatives := h.listRelatives()
-	return slices.DeleteFunc(ids, func(id string) bool {
-		return slices.ContainsFunc(relatives, func(other relative) bool { return other.ID == id })
-	})
-}
-
 func (h *Host) addSplitPeers(peers map[string]peer.Peer) {
 	for _, node := range h.listRelatives() {
 		if _, isMember := peers[node.ID]; !isMember {

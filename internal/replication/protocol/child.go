@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -13,6 +14,14 @@ import (
 
 // This file makes the node of a child shard follow the split's source up to the fork, and no further (H2, H3). After a forced
 // failover, either side may follow the other in the same way (H8). A relative is a node of the other side.
+
+// forkTickInterval is about that of a busy shard's voters. A voter's turn to run for election comes only at a tick.
+const forkTickInterval = 3 * time.Millisecond
+
+// awaitsFirstPrimary reports whether this is a voter of a child shard whose first election may start at any moment.
+func (r *Replica) awaitsFirstPrimary() bool {
+	return r.split.phase != "" && r.leader.id == "" && r.isVoter()
+}
 
 // awaitsFork reports whether the log lacks frames of a relative without which no primary may start.
 func (r *Replica) awaitsFork() bool {
@@ -37,6 +46,13 @@ func (r *Replica) mayStreamFromRelative() bool {
 func (r *Replica) isRelative(id string) bool {
 	_, isPeer := r.findPeer(id)
 	return !isPeer
+}
+
+// removeRelatives deletes them from ids, since they are no part of this shard's tree.
+func (r *Replica) removeRelatives(ids []string) []string {
+	return slices.DeleteFunc(ids, func(id string) bool {
+		return slices.ContainsFunc(r.store.plan.SplitPeers, func(peer shard.Peer) bool { return peer.ID == id })
+	})
 }
 
 // addSplitPeers lets a node that awaits the fork choose its parents and donors from both sides.
@@ -99,10 +115,13 @@ func (r *Replica) handleRelativeConflict(request tree.Request, refusal tree.Refu
 	r.upstream.RecordConflict()
 }
 
-// leaveRelatives follows a message for which stopAtFork has returned true. isVerified is that of its receipt.
-func (r *Replica) leaveRelatives(previous split.Phase, isVerified bool) {
+// leaveRelatives follows a message for which stopAtFork has returned true. wasAwaiting is awaitsFork before it, and isVerified is that of its receipt.
+func (r *Replica) leaveRelatives(wasAwaiting, isVerified bool) {
 	r.upstream.CloseStreamsFrom(r.isRelative)
-	if previous == split.PhaseFollowing && r.split.phase == split.PhaseForked {
+	if wasAwaiting && !r.awaitsFork() && r.getPromisedLeader() == "" {
+		r.elector.ObserveLeaderLost() // There has been none, and clients wait from now on.
+	}
+	if wasAwaiting && r.split.phase == split.PhaseForked {
 		r.report(shard.EventFork, r.state.PromisedEpoch, "split=%s gtid=%s has reached this node of the child", r.getOrigin().SplitID, r.log.Last().GTID)
 		if isVerified {
 			r.markVerified(true) // Every primary of the child starts from this log, so an election need not compare it (F3).

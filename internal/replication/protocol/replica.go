@@ -192,6 +192,9 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 // TickInterval returns how soon after the last Tick the replica needs the next.
 func (r *Replica) TickInterval() time.Duration {
 	interval := r.elector.GetTickInterval(r.getElectionView())
+	if r.awaitsFirstPrimary() {
+		return min(interval, forkTickInterval)
+	}
 	if r.getMaxRegionLag() > 0 {
 		return min(interval, tree.HedgeDelay) // Replies may wait for this node to find another parent.
 	}

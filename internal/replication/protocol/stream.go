@@ -24,7 +24,7 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 	if r.logTasks.copy != nil {
 		view.Chosen = r.logTasks.copy.chosen.History
 	}
-	phase := r.split.phase
+	wasAwaiting := r.awaitsFork()
 	isSharedEnd := r.mayStreamFromRelative() && r.stopAtFork(request.Parent, &message)
 	receipt := r.upstream.Receive(r.clock.now, id, &message, view)
 	for _, f := range receipt.Frames {
@@ -48,7 +48,7 @@ func (r *Replica) HandleAppend(id tree.StreamID, message tree.AppendMessage) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", request.Parent, request.Start.GTID)
 	}
 	if isSharedEnd {
-		r.leaveRelatives(phase, receipt.IsVerified)
+		r.leaveRelatives(wasAwaiting, receipt.IsVerified)
 	}
 	// Only now is a new stream the current one, whose stated timeout applies (F7).
 	if receipt.HasParentState && request.Mode == tree.ModeTail {
