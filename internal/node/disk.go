@@ -116,7 +116,7 @@ func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()
 func (r *ReplicaRuntime) runMaintenance(ctx context.Context) error {
 	for _, task := range []func(context.Context) error{
 		r.runRetention, r.runScrubs, r.runBudgetForecasts, r.repairs.RunRepairs, r.runSpaceMonitor, r.runVoterSpaceMonitor, r.waitForLogSpace,
-		r.repairs.RunStagingCleanup,
+		r.repairs.RunStagingCleanup, r.runCleanup,
 	} {
 		r.spawn(task)
 	}

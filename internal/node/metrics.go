@@ -16,12 +16,12 @@ import (
 // metrics holds the node's Prometheus metrics. It is also the collector of
 // those that are read from the node's status at each scrape.
 type metrics struct {
-	node             *Host
-	registry         *prometheus.Registry
-	events           *prometheus.CounterVec
-	failoverDuration *prometheus.HistogramVec
-	applyDelay       prometheus.Histogram
-	storeFailures    prometheus.Counter
+	node                       *Host
+	registry                   *prometheus.Registry
+	events                     *prometheus.CounterVec
+	failoverDuration           *prometheus.HistogramVec
+	applyDelay                 prometheus.Histogram
+	storeFailures, cleanedKeys prometheus.Counter
 }
 
 func newMetrics(h *Host) *metrics {
@@ -40,6 +40,9 @@ func newMetrics(h *Host) *metrics {
 		applyDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "cascade_node_apply_delay_seconds", Help: "Time from a frame's creation, on the primary's clock, to its application here.",
 			Buckets: prometheus.ExponentialBucketsRange(0.002, 2, 32),
+		}),
+		cleanedKeys: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cascade_node_cleaned_keys_total", Help: "Keys of other shards that this node has deleted as the primary.",
 		}),
 		storeFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_node_store_failures_total", Help: "Store requests without a result.",
@@ -90,6 +93,9 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauge("lag_seconds", "How far the stored state trails the primary.", status.LagMs/1000)
 	gauge("clock_seconds", "The node's wall clock.", float64(status.Clock.Wall.UnixMilli())/1000)
 	gauge("steady_clock_offset_seconds", "How far the clock by which payments expire is ahead of the wall clock.", status.Clock.Steady.Sub(status.Clock.Wall).Seconds())
+	if r := m.node.runtime.Load(); r != nil && r.hasForeignKeys() {
+		gauge("has_foreign_keys", "1 until the keys that a split has given to another shard are deleted.", 1)
+	}
 	gauge("children", "Streams that the node feeds.", float64(len(status.Children)))
 	counter("snapshots_total", "Rebuilds from a snapshot.", float64(status.Counters.Snapshots))
 	counter("stream_opens_total", "Streams opened to a parent.", float64(status.Counters.StreamOpens))

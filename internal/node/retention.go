@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/disk/storage"
-	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
-	"example.com/cascade/internal/serving/command"
 )
 
 const (
@@ -45,11 +42,7 @@ func (r *ReplicaRuntime) getRetentionTime() time.Time {
 	if !r.executor.IsServing() || now.IsZero() {
 		return time.Time{}
 	}
-	var state channel.State
-	err := r.engine.View(func(reader storage.Reader) (err error) {
-		state, err = command.ReadChannels(reader, r.host.spec.Shard)
-		return err
-	})
+	state, err := r.readChannelState()
 	if age, isKnown := r.channels.MeasureDisagreement(state); err == nil && isKnown {
 		return now.Add(-age)
 	}

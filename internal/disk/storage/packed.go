@@ -76,13 +76,18 @@ func (f *recordFile) readPacked(address int64, write *writeset.Write, reader *bu
 }
 
 func (f *recordFile) scanPacked(visit recordVisitor) error {
+	return f.getBuckets().scanBuckets(f.newPackedVisitor(visit))
+}
+
+// newPackedVisitor returns a visitor of buckets that visits their records.
+func (f *recordFile) newPackedVisitor(visit recordVisitor) func(index int, encoded []byte) error {
 	var write writeset.Write
-	return f.getBuckets().scanBuckets(func(index int, encoded []byte) (err error) {
+	return func(index int, encoded []byte) (err error) {
 		for len(encoded) > 0 && err == nil {
 			var bucketOffset int64
 			bucketOffset, encoded = decodePacked(encoded, &write)
 			err = visit(f.Address+int64(index)*packedBucketSpan+bucketOffset, &write)
 		}
 		return err
-	})
+	}
 }

@@ -56,7 +56,11 @@ type Changes struct {
 }
 
 // IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences, the progress of channels and the ledger's clock.
+// That includes the deletion of keys that have moved to another shard.
 func IsSessionOnly(writes []writeset.Write) bool {
+	if isCleanup(writes) {
+		return true
+	}
 	for _, write := range writes {
 		isElement := write.Kind == writeset.PutElement || write.Kind == writeset.DeleteElement || write.Kind == writeset.DeleteElementRange
 		if !isElement && IsReservedKey(write.Key) && write.Key[len(reservedPrefix)] == reservedOutbound {
@@ -75,6 +79,9 @@ func IsSessionOnly(writes []writeset.Write) bool {
 // Decode replaces c with the effects of writes, to whose bytes it then refers.
 func (c *Changes) Decode(writes []writeset.Write) (err error) {
 	c.Payments, c.Writes, c.collections = c.Payments[:0], c.Writes[:0], nil
+	if isCleanup(writes) { // Its keys live on in another shard.
+		return nil
+	}
 	for _, write := range writes {
 		switch write.Kind {
 		case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord:

@@ -42,6 +42,8 @@ const (
 	prefixLedgerClock byte = 0x30
 	prefixHoldBucket  byte = 0x31
 	prefixBusyAccount byte = 0x32
+
+	prefixCleanup byte = 0x40
 )
 
 // The byte after a collection's id selects one of its indexes.

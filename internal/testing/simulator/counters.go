@@ -154,7 +154,11 @@ func (c *counters) listWrites(s *simulation) map[string][]counterWrite {
 		for writes, sequence := writeset.NewIterator(f.Payload()), f.FirstSequence(); writes.Next(); {
 			if writes.Kind == writeset.EndTransaction {
 				sequence++
-			} else if key := string(writes.Key); slices.Contains(c.keys, key) {
+			} else if key := string(writes.Key); slices.Contains(c.keys, key) && writes.Kind == writeset.Delete {
+				if c.slots.GetKeyOwner(key) == s.clusterShard.shardIndex {
+					s.failf("one-owner", "frame=%s deletes key=%s in the history of its owner", position, key)
+				}
+			} else if slices.Contains(c.keys, key) {
 				value, _ := strconv.ParseInt(string(writes.Value[1:]), 10, 64)
 				found[key] = append(found[key], counterWrite{position, sequence, value})
 			}

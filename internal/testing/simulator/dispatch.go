@@ -19,7 +19,8 @@ type term struct {
 	epoch      gtid.Epoch
 	dispatcher *outbox.Dispatcher
 	// ledAt is when the node last led epoch.
-	ledAt time.Duration
+	ledAt   time.Duration
+	cleaner cleaner
 }
 
 // getTerm returns the term of epoch, which it starts if that is new, or nil.
@@ -60,6 +61,7 @@ func (t *term) tick() {
 		t.endTerm()
 	default:
 		t.dispatcher.Tick(t.now)
+		t.advanceCleanup()
 		t.schedule(outbox.TickInterval, t.tick)
 	}
 }

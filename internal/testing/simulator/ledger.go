@@ -108,6 +108,9 @@ func (s *simulation) hasLostWrites() bool {
 }
 
 func (l *ledger) readBalance(current transaction, written *account, write writeset.Write) {
+	if write.Kind == writeset.Delete && !l.isOwner(current, written.key) {
+		return // A cleanup has deleted the copy that a split left behind.
+	}
 	value, freeze, ok := decodeBalance(write.Value)
 	if !ok || write.Kind != writeset.Put || (write.Value[0] == stringPrefix) != (written.currency == "") {
 		l.failf("ledger", "gtid=%s has a write of kind=%s with value=%q for account=%s", current.id, write.Kind, write.Value, written.key)
