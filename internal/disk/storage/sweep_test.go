@@ -25,7 +25,8 @@ func TestScansOfValuesAndRecordsVisitEachKeyOnce(t *testing.T) {
 		t.Fatal("expected a packed and an appended record file")
 	}
 
-	visitCounts, err := map[string]int{}, error(nil)
+	visitCounts := map[string]int{}
+	var err error
 	for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
 		cursor, err = engine.ScanValues(cursor, 7, func(key, _ []byte) { visitCounts[string(key)]++ })
 		requireNoError(t, err)
