@@ -24,6 +24,9 @@ The fork commits, travels one hop, and the child's voters pre-vote, vote and com
 In three runs of `bench/split.sh` at 40,000 payments/s, on an idle 32-core machine, the longest time without an acknowledgement was 14 to 23 ms for the moved hash tag and 6 to 10 ms for the other.
 The new nodes copied from the log in those runs. [Performance](../docs/performance.md) has the current figures.
 
+Single runs at 2,000 payments/s on a busy shared machine gave 29 ms with `failure_timeout` at 5 s, 67 ms under `region_majority`, whose election crosses regions,
+and 105 ms with `max_region_lag`, where a new primary first waits for another region (R2). The other hash tag paused for 10 to 19 ms.
+
 ## What was wrong
 
 | found by | fault | fix |

@@ -235,6 +235,9 @@ func (c *counters) checkIncrements(key string, owner *simulation, writes []count
 			owner.failf("P1", "request=%q has tokens=%v, and is not in the history", sent.text, sent.tokens)
 		}
 		for _, token := range sent.tokens {
+			if c.shards[token.Shard].hasLostFrame(token.GTID) { // The token of a retry may name a configuration frame.
+				continue
+			}
 			id, isValid := token.GTID, token.Shard == owner.clusterShard.shardIndex
 			if !isValid {
 				id, isValid = ownership.TranslateToken(token)
@@ -249,4 +252,10 @@ func (c *counters) checkIncrements(key string, owner *simulation, writes []count
 			}
 		}
 	}
+}
+
+// hasLostFrame reports whether a forced failover has removed the committed frame that ends at id.
+func (s *simulation) hasLostFrame(id gtid.GTID) bool {
+	hasFrame := func(b *branch) bool { return int(id.Sequence) < len(b.history) && b.history[id.Sequence].GTID == id }
+	return slices.ContainsFunc(s.checker.branches, hasFrame) && !hasFrame(s.checker.branch)
 }
