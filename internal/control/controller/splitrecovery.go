@@ -71,12 +71,7 @@ func (t *task) settleSplits(ctx context.Context, source planner.Shard) error {
 			related = append(related, t.observer.observe(ctx, fleet{id: stored}, maxHealthAge)[0])
 		}
 	}
-	forks := planner.NewForkView(related, t.Cluster.ShardCount).ListForksOf(source.ID)
-	for _, fork := range t.step.Forks {
-		if planner.FindFork(forks, fork.Child) == nil {
-			forks = append(forks, fork)
-		}
-	}
+	forks := planner.MergeForks(planner.NewForkView(related, t.Cluster.ShardCount).ListForksOf(source.ID), t.step.Forks)
 	for _, child := range related[1:] {
 		action := planner.SettleSplit(source, child, planner.FindFork(forks, child.ID))
 		if action.Layout == nil {

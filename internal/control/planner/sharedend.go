@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/split"
@@ -48,6 +49,9 @@ func (v ForkView) CheckSharedFrames(shardID int, last gtid.GTID, request adminap
 		if unconfirmed := other.listUnconfirmedVoters(request.ConfirmStopped); len(unconfirmed) > 0 && !request.DryRun {
 			return nil, fmt.Errorf("no reachable node has all the transactions that this shard shares with shard=%d from before their split; start its voters=%v, "+
 				"or if they are lost too, add their zones or region to --confirm-stopped", other.ID, listIDs(unconfirmed))
+		}
+		if slices.ContainsFunc(other.listReachableLogs(), func(status shard.Status) bool { return status.Detail == nodeapi.OpeningDetail }) {
+			return nil, fmt.Errorf("a node of shard=%d, which shares transactions with this shard, is still opening its log; repeat the command", other.ID)
 		}
 		if slices.ContainsFunc(other.listReachableLogs(), func(status shard.Status) bool { return last.Compare(findSharedEnd(requested, status)) < 0 }) {
 			warnings = append(warnings, fmt.Sprintf("warning: shard %d keeps transactions from before the split that this shard cannot take from its logs; "+

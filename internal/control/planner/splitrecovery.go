@@ -123,6 +123,11 @@ func PlanWithdrawal(child Shard) RecoveryPlan {
 	}
 }
 
+// MergeForks returns forks with those of others whose child it lacks.
+func MergeForks(forks, others []split.Fork) []split.Fork {
+	return slices.Concat(forks, slices.DeleteFunc(slices.Clone(others), func(other split.Fork) bool { return FindFork(forks, other.Child) != nil }))
+}
+
 // KeepForks gives the plan of shardID's recovery the forks from and to it, and the result of PlanSharedFrames.
 func (p *RecoveryPlan) KeepForks(shardID int, forks []split.Fork, frames adminapi.SharedFrames) {
 	if p.IsRebuild {

@@ -92,8 +92,8 @@ func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
 				t.failf("X7", "a full disk has refused call=%s, which finishes payments that are already debited", call.Name())
 			}
 			t.schedule(t.drawGoroutineDelay(), func() {
-				if t.trace != nil {
-					t.tracef(t.id, "  %s: error=%v%s", call.Name(), err, formatHeads(call.GetChannelResult().Heads))
+				if result := call.GetChannelResult(); t.trace != nil && result != nil {
+					t.tracef(t.id, "  %s: error=%v%s", call.Name(), err, formatHeads(result.Heads))
 				}
 				if t.isCurrent() {
 					done(err == nil)

@@ -47,7 +47,7 @@ func (c *controller) startRecovery(request adminapi.Request) {
 	}
 	c.recoveryCount++
 	request.ID = fmt.Sprintf("recovery-%03d", c.recoveryCount)
-	o := c.startOperation(request, adminapi.Step{Recovery: &plan.Report})
+	o := c.startOperation(request, adminapi.Step{Recovery: &plan.Report, Forks: c.listKnownForks()})
 	o.storeID = request.ID
 	c.recoverShard(o)
 }
@@ -90,7 +90,7 @@ func (c *controller) recoverShard(o *operation) {
 		plan, err := c.planRecovery(o.request, view)
 		if err == nil && plan.IsRebuild {
 			plan.Record.StoreID = view.NumberRebuild(o.storeID, startTime.Add(c.now))
-			c.replaceShard(plan, func() { c.checker.recordRebuild(plan.Record.Epoch) })
+			c.replaceShard(o, plan, func() { c.checker.recordRebuild(plan.Record.Epoch) })
 		}
 		if err != nil || plan.IsRebuild {
 			return false, err
@@ -149,7 +149,7 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	description := planner.DescribeRecovery(fenced, plan)
 	survivorEnds = append(survivorEnds, c.listSharedEnds(plan.Report.History.Last())...)
-	c.replaceShard(plan, func() {
+	c.replaceShard(o, plan, func() {
 		c.tracef("operator", "%s", strings.Join(description, "; "))
 		c.generation = plan.Record.Epoch.Generation()
 		c.checker.recordRecovery(plan.Record.Epoch, survivorEnds, plan.Report, description, len(o.request.ConfirmStopped) > 0)
@@ -157,8 +157,8 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 }
 
 // replaceShard stores plan, right after it calls observe, unless the record has changed.
-func (c *controller) replaceShard(plan planner.RecoveryPlan, observe func()) {
-	c.keepForks(&plan)
+func (c *controller) replaceShard(o *operation, plan planner.RecoveryPlan, observe func()) {
+	c.keepForks(&plan, o.step.Forks)
 	c.requestStore(func() {
 		s := &c.store
 		if s.record.Revision != plan.Record.Revision {

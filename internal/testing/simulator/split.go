@@ -317,8 +317,17 @@ func (s *simulation) lacksSlots(request adminapi.Request) bool {
 	return s.hasSplits() && s.clusterShard.cluster.observeForks().LacksSlots(s.clusterShard.shardIndex, request)
 }
 
+// listKnownForks returns those from and to the shard that a controller finds now.
+func (s *simulation) listKnownForks() []split.Fork {
+	if !s.hasSplits() {
+		return nil
+	}
+	return s.clusterShard.cluster.observeForks().ListForksOf(s.clusterShard.shardIndex)
+}
+
 // keepForks settles the splits of a shard that plan recovers, and gives plan their forks, as package controller does.
-func (s *simulation) keepForks(plan *planner.RecoveryPlan) {
+// planned holds those that were known when the recovery began.
+func (s *simulation) keepForks(plan *planner.RecoveryPlan, planned []split.Fork) {
 	if !s.hasSplits() {
 		return
 	}
@@ -335,13 +344,13 @@ func (s *simulation) keepForks(plan *planner.RecoveryPlan) {
 	for _, sp := range c.splits {
 		if sp.source == s && !plan.IsRebuild {
 			source, child := s.observeOwnShard(), sp.child.observeOwnShard()
-			fork := planner.FindFork(c.observeForks().ListForksOf(own), sp.request.Child)
+			fork := planner.FindFork(planner.MergeForks(s.listKnownForks(), planned), sp.request.Child)
 			if layout := cmp.Or(planner.SettleSplit(source, child, fork).Layout, planner.ReopenSplit(source, child, frames).Layout); layout != nil {
 				sp.writeLayout(*layout)
 			}
 		}
 	}
-	plan.KeepForks(own, c.observeForks().ListForksOf(own), frames)
+	plan.KeepForks(own, planner.MergeForks(s.listKnownForks(), planned), frames)
 }
 
 // finishSplits ends the faults, and follows the runbook until every split has ended and every shard has converged.
