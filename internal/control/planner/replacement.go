@@ -167,12 +167,17 @@ func (v SpareView) advanceReplacements(s Shard) (ReplacementChange, bool) {
 
 // forgetErasedSpares frees the withdrawn spare nodes of s that wait for a shard again.
 func (v SpareView) forgetErasedSpares(s Shard) (ReplacementChange, bool) {
-	layout := s.Layout.Clone()
-	for _, spare := range v.Spares {
-		if spare.Reachable && spare.Status.Assignment == nil {
-			delete(layout.Withdrawn, spare.Node.ID)
-		}
+	if len(s.Layout.Withdrawn) == 0 {
+		return ReplacementChange{}, false
 	}
+	layout := s.Layout.Clone()
+	maps.DeleteFunc(layout.Withdrawn, func(id string, _ bool) bool {
+		index := slices.IndexFunc(v.Spares, func(spare Spare) bool { return spare.Node.ID == id })
+		if index < 0 { // A canceled split releases any node that names its shard, so it need not remember one that has left the cluster file.
+			return s.Layout.Split.IsCanceled()
+		}
+		return v.Spares[index].Reachable && v.Spares[index].Status.Assignment == nil
+	})
 	return ReplacementChange{Shard: s, Layout: layout}, len(layout.Withdrawn) < len(s.Layout.Withdrawn)
 }
 

@@ -1,0 +1,42 @@
+# The split as an operation
+
+## Problem
+
+The source's log decides whether a split forks. Something must still choose the slots and the nodes, wait for hours, ask once, publish, and undo a canceled
+split, while controllers, primaries and the store itself may be lost at any step.
+
+## Where the state lives
+
+| option | verdict |
+|---|---|
+| In the operation's step | A canceled or timed-out operation stops running, and is deleted after an hour, but its spare nodes still have to be erased. A fork that was requested still has to be resolved. |
+| A key `splits/ID` beside the child's layout | Two keys to keep consistent, and every user of spare nodes would have to read both. |
+| The child's layout (chosen) | Each step is one compare-and-swap. The routes and the slot key are written in the same transaction, and the existing claim of spare nodes covers it. |
+
+The operation only supplies the wish: a split whose operation no longer runs is aborted. The step to `forking` depends on the operation's revision, so a cancel is before it or after it.
+
+- **A cancel always goes through the source's log,** even in `copying`, where the store alone says that no fork was requested. The store may be a restored copy, and the next step erases replicas.
+  For the same reason a spare node is erased only while it reports that it has no fork. The price is that a cancel needs a primary.
+- **A canceled child stays in the store** as an empty layout. Deleting it was the first plan. But a store that lacks a shard takes it from the spare nodes' reports, which is how a lost store finds the children,
+  and a controller with a report that is one second old would have shown a shard that needs `recover-store`.
+- **A child is hidden until it has slots.** Otherwise each fleet-wide operation, alert and script that waits for healthy shards would need an exception. Only the spare accounting and the recoveries see it.
+- **The number and the nodes are chosen again when the step starts.** With `all`, the last step starts a day after the plan.
+
+## Counting load
+
+| option | cost of a request | verdict |
+|---|---|---|
+| Permanent counters for each slot, and a sketch of tags | An atomic addition on a shared line, and a hash of the tag. Not built. | It would give a history, which nothing needs yet. |
+| Count only while a measurement runs (chosen) | 2.4 ns, and 81 ns during that second (`BenchmarkRecordKeys`, shared machine) | `top` and the default split each take a second. |
+
+A merchant's load is mostly credits that other shards deliver, so deliveries count too. The default cut is one point in the shard's slots, which keeps the slot map at about one range a shard.
+A small uniform weight makes the same rule divide an idle shard by slot count.
+
+## Many splits
+
+`split-shard all` took 8 shards of three voters to 16 under payments between shards, with 48 to 51% of the load moving in the four shards that were read, and the benchmark's check passed.
+The second round, to 32, stalled at 26 shards: about 100 nodes at 3.5% of a core each exceeded the test's four cores, and the store lost its quorum. So 64 to 256 has not run with processes.
+Planning 64 children of 29 nodes takes under 0.4 s.
+
+A fleet that has doubled twice consists of three quarters spare nodes, and each controller polled all of them every second: 5,568 polls beside a monitor that is limited to 600.
+Settled spare nodes are now polled in turn, about 200 a second. That was reasoned, not measured.
