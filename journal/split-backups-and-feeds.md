@@ -18,6 +18,9 @@ A restore used `shard_count` alone to decide who owns a slot. None of the option
 | Start at the end of the source's archive | The child's nodes may have copied a later snapshot, and then lack those frames. |
 | **Start at the fork, whose hash a child's node supplies** | Chosen. A restore plans the source up to the fork, recursively for a child of a child, and continues with the child's log. The hash chain is checked across the two. |
 
+The first version did so only if the child's own source had a backup. When a backup started after two splits, the child of the child could look before its source had begun, and so lost that time.
+A tester (a model) found it. The condition now concerns the first ancestor.
+
 The planner needed no second search: the fork enters the catalog as a snapshot without parts, and the source's plan replaces it afterwards.
 
 ## The shards of the restored cluster

@@ -72,6 +72,7 @@ func TestRestoreBeforeAtAndAfterSplits(t *testing.T) {
 	if status, err := s.Admin.GetShardStatus(t.Context(), 2); err != nil || status.Backup == nil {
 		t.Errorf("the second child has backup=%v and error=%v, expected that it waits for a backup", status.Backup, err)
 	}
+	s.backUp("--shard", "2") // It precedes its source.
 	s.backUp("--shard", "0")
 	s.Close()
 

@@ -32,31 +32,36 @@ func (a *Archiver) reportChildren(generation Generation) {
 	}
 }
 
-// startAtForkLocked begins the first generation of a child at its fork, if its source has a backup and a donor has that log.
+// startAtForkLocked begins the first generation of a child at its fork, if its first ancestor has a backup and a donor has that log.
 func (a *Archiver) startAtForkLocked(ctx context.Context) error {
 	if a.state.highestNumber > 0 || a.options.Repository.Shard < a.options.ShardCount {
 		return nil
 	}
 	isPurged := false
 	err := a.tryDonors(ctx, func(donor Donor) error {
-		if donor.Fork == nil {
+		fork := donor.Ownership.FindFork(a.options.Repository.Shard)
+		if fork == nil {
 			return fmt.Errorf("donor=%s has not reached the fork of shard=%d", donor.URL, a.options.Repository.Shard)
 		}
-		source, catalog := a.options.Repository, Catalog{}
-		source.Shard = donor.Fork.Source
-		if err := catalog.readGenerations(ctx, source); err != nil || catalog.highestNumber == 0 {
+		// The shards between the two may be starting their backups at this moment too.
+		ancestor, catalog := a.options.Repository, Catalog{}
+		for next := fork; next != nil; next = donor.Ownership.FindFork(next.Source) {
+			ancestor.Shard = next.Source
+		}
+		if err := catalog.readGenerations(ctx, ancestor); err != nil || catalog.highestNumber == 0 {
 			return err
 		}
-		start, err := a.newClient(donor).GetCheckpoint(ctx, donor.Fork.Last.Sequence)
+		start, err := a.newClient(donor).GetCheckpoint(ctx, fork.Last.Sequence)
 		if isPurged = isPurged || snapshot.IsDiscontinuity(err); err != nil {
 			return err
 		}
 		return a.saveGenerationLocked(ctx, Generation{
-			Number: 1, ShardCount: a.options.ShardCount, Start: donor.Fork.Last.Sequence, End: start, FormatVersion: donor.FormatVersion, Fork: donor.Fork,
+			Number: 1, ShardCount: a.options.ShardCount, Start: fork.Last.Sequence, End: start, FormatVersion: donor.FormatVersion, Fork: fork,
 		})
 	})
 	if isPurged && !isLocationError(err) {
-		return nil // The first snapshot starts the generation.
+		a.options.Logger.Warn("no node has the log from the fork on; the times before the first snapshot cannot be restored", "error", err)
+		return nil
 	}
 	return err
 }

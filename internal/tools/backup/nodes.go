@@ -36,8 +36,8 @@ type Donor struct {
 	FormatVersion shard.FormatVersion
 	// LastEpoch is that of its log's last frame, or 0 if its log is empty.
 	LastEpoch gtid.Epoch
-	// Fork is the one that has created the shard, if the node's log has it.
-	Fork *split.Fork
+	// Ownership is that of its log.
+	Ownership *split.Ownership
 }
 
 // Nodes reaches the nodes of one shard directly. The controllers only tell it
@@ -94,7 +94,7 @@ func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 		lag := max(time.Duration(status.LagMs*float64(time.Millisecond)), status.Clock.Wall.Sub(status.CurrentAt))
 		donorsByID.Store(member.ID, Donor{
 			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-lag), FormatVersion: status.Durable.FormatVersion, LastEpoch: status.History.Last().Epoch,
-			Fork: status.Ownership.FindFork(n.shard),
+			Ownership: status.Ownership,
 		})
 		return err
 	})
