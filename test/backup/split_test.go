@@ -61,11 +61,13 @@ func payRound(t *testing.T, connected *client.Client, round int) (receipts []cli
 func TestRestoreBeforeAtAndAfterSplits(t *testing.T) {
 	s := startSplitSource(t)
 	s.backUp()
-	beforeSplits := payRound(t, s.client, 0)[2].Token
+	var originals [3][]client.Receipt
+	originals[0] = payRound(t, s.client, 0)
 	firstFork := s.split(0, splitTags[1])
-	payRound(t, s.client, 1)
+	originals[1] = payRound(t, s.client, 1)
 	s.split(1, splitTags[2])
-	afterSplits := payRound(t, s.client, 2)[2].Token
+	originals[2] = payRound(t, s.client, 2)
+	beforeSplits, afterSplits := originals[0][2].Token, originals[2][2].Token
 	for _, receipt := range payRound(t, s.client, 3) {
 		s.waitUntilApplied(receipt.Token)
 	}
@@ -97,8 +99,9 @@ func TestRestoreBeforeAtAndAfterSplits(t *testing.T) {
 			restored := connect(t, devtest.Start(t, options))
 			for round := range 4 {
 				for index, receipt := range payRound(t, restored, round) {
-					if owner := min(index, len(testCase.splitShards)); receipt.Duplicate != (round < testCase.roundCount) || receipt.Token.Shard != owner {
-						t.Errorf("the retry of round=%d in tag=%s got %+v, expected shard=%d and duplicates before round %d", round, splitTags[index], receipt, owner, testCase.roundCount)
+					isKept, owner := round < testCase.roundCount, min(index, len(testCase.splitShards))
+					if receipt.Duplicate != isKept || isKept && receipt.Token != originals[round][index].Token || !isKept && receipt.Token.Shard != owner {
+						t.Errorf("the retry of round=%d in tag=%s got %+v, expected the original token before round %d, and then shard=%d", round, splitTags[index], receipt, testCase.roundCount, owner)
 					}
 				}
 			}
