@@ -41,14 +41,16 @@ func (t schedulingTimes) computeWaitPercent(previous schedulingTimes, lastPercen
 	return max(int(min(percent, 2*election.MaxWaitPercent)), lastPercent*decayPercent/100)
 }
 
-// watchContention keeps waitPercent current on a voter (F7).
+// watchContention keeps waitPercent and stolenPercent current on a voter (F7).
 func (r *ReplicaRuntime) watchContention(ctx context.Context) error {
 	r.waitPercent.Store(election.MaxWaitPercent)
 	previous, startedAt, percent := readSchedulingTimes(), time.Now(), 0
+	stolen := stolenMeter{previous: readProcessorTimes()}
 	for wakeup.Sleep(ctx, contentionInterval) {
 		if !r.getProgress().IsVoter {
 			continue
 		}
+		r.stolenPercent.Store(int64(stolen.observe(readProcessorTimes())))
 		current := readSchedulingTimes()
 		if percent, previous = current.computeWaitPercent(previous, percent), current; time.Since(startedAt) >= startupDuration {
 			r.waitPercent.Store(int64(percent))

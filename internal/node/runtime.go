@@ -74,8 +74,8 @@ type ReplicaRuntime struct {
 	clientHealth, admissionHealth clientHealth
 	// isLeaving is set while the node waits for its clients to move, before it stops.
 	isLeaving atomic.Bool
-	// waitPercent is that of election.Service.
-	waitPercent atomic.Int64
+	// These are those of election.Service.
+	waitPercent, stolenPercent atomic.Int64
 }
 
 // runRuntime returns nil once ctx has ended, or the reason to stop earlier.

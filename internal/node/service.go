@@ -21,6 +21,7 @@ func (r *ReplicaRuntime) getService() election.Service {
 		IsCold:        !r.engine.IsWarm(),
 		HasBulkLoad:   r.server.PollBulkLoad(),
 		WaitPercent:   int(r.waitPercent.Load()),
+		StolenPercent: int(r.stolenPercent.Load()),
 		IsUnusable:    r.isDiskFull.Load() || r.isLeaving.Load() || r.admissionHealth.cause.Load() != nil,
 	}
 }

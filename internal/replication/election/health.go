@@ -46,6 +46,8 @@ type Condition struct {
 	WasHealthy bool `cbor:"3,keyasint,omitempty"`
 	// WaitPercent is that of Service.
 	WaitPercent int `cbor:"4,keyasint,omitempty"`
+	// StolenPercent is that of Service.
+	StolenPercent int `cbor:"5,keyasint,omitempty"`
 }
 
 // Service is what a node knows of its ability to serve clients, beyond its log.
@@ -61,6 +63,8 @@ type Service struct {
 	HasBulkLoad bool
 	// WaitPercent is how long the kernel has lately kept the process's threads waiting for processors, in percent of the time that they ran.
 	WaitPercent int
+	// StolenPercent is how long the host of this virtual machine has lately withheld its processors, in percent of the time that they ran.
+	StolenPercent int
 }
 
 // Health measures the latency that a voter's own machine would add to a payment (F8).
@@ -129,13 +133,16 @@ func (h *Health) GetSyncLag(now time.Duration) time.Duration {
 
 // Describe returns the parts of GetLatency, for an event.
 func (h *Health) Describe(now time.Duration) string {
-	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s starvation=%s unusable=%t",
-		h.syncLag.getAge(now), h.applyLag.Get(now), h.service.ReadLatency, h.GetStarvation(), h.service.IsUnusable)
+	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s starvation=%s stolen_percent=%d unusable=%t",
+		h.syncLag.getAge(now), h.applyLag.Get(now), h.service.ReadLatency, h.GetStarvation(), h.service.StolenPercent, h.service.IsUnusable)
 }
 
 // GetCondition returns what the voter tells the others.
 func (h *Health) GetCondition() Condition {
-	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare), WasHealthy: h.wasHealthy, WaitPercent: h.service.WaitPercent}
+	return Condition{
+		IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare), WasHealthy: h.wasHealthy,
+		WaitPercent: h.service.WaitPercent, StolenPercent: h.service.StolenPercent,
+	}
 }
 
 // Penalize gives the voter penalty at least until the given time.

@@ -18,6 +18,7 @@ type leaderState struct {
 	slowWriteAt time.Duration
 	quorum      QuorumMonitor
 	slowness    SlownessMonitor
+	starvation  starvationMonitor
 	ping        pacing.Pacer
 	unreachableReports
 	regionReturn regionReturn
@@ -81,6 +82,7 @@ func (e *Elector) tickLeader(v *View, elapsed, stalled time.Duration, service Se
 	if e.awaitsSlowWrites(v, leadership) {
 		l.slowWriteAt = v.Now
 	}
+	l.starvation.tick(elapsed, service.StolenPercent, leadership)
 	l.regionLinks.tick(v, actions)
 	l.regionReturn.tick(v, leadership, elapsed)
 	e.startStepDown(v, e.chooseStepDown(v, leadership, latency), actions)

@@ -2,6 +2,7 @@ package election
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,18 +48,19 @@ type Succession struct {
 // RankSuccessors orders successors, the best first (F7). Failovers, switchovers,
 // a slow primary and the planner all choose by it.
 func (s Succession) RankSuccessors(successors []Successor) {
-	minStalledPercent := 100
+	best := Condition{StalledPercent: 100, StolenPercent: math.MaxInt32}
 	for _, voter := range successors {
 		if !voter.IsSilent {
-			minStalledPercent = min(minStalledPercent, voter.Condition.StalledPercent)
+			best.StalledPercent = min(best.StalledPercent, voter.Condition.StalledPercent)
 		}
+		best.StolenPercent = min(best.StolenPercent, voter.Condition.StolenPercent) // A starved voter lets a silent one run first.
 	}
 	slices.SortStableFunc(successors, func(a, b Successor) int {
-		return slices.Compare(s.getSortKey(a, minStalledPercent), s.getSortKey(b, minStalledPercent))
+		return slices.Compare(s.getSortKey(a, best), s.getSortKey(b, best))
 	})
 }
 
-func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
+func (s Succession) getSortKey(voter Successor, best Condition) []int {
 	isFirst := s.Previous.ID == ""
 	return []int{
 		int(max(voter.Penalty, PenaltyUnhealthy)),
@@ -73,7 +75,8 @@ func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
 		countTrue(voter.Region != s.PrimaryRegion),
 		voter.PlacementCost,
 		countTrue(voter.Region != s.Previous.Region),
-		max(voter.Condition.StalledPercent-minStalledPercent, 0) / stalledPercentStep,
+		max(voter.Condition.StolenPercent-best.StolenPercent, 0) / stolenPercentMargin,
+		max(voter.Condition.StalledPercent-best.StalledPercent, 0) / stalledPercentStep,
 		countTrue(!voter.IsPlannedSuccessor),
 		countTrue(voter.Zone == s.Previous.Zone), // It may be failing with the primary.
 		voter.ChildCount,

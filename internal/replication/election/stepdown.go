@@ -25,6 +25,7 @@ const (
 	reasonNotVoter         // it was elected on an older plan than its present one
 	reasonUnreachable      // a writer cannot connect to it
 	reasonRegionCutOff     // its replies wait for another region, which only other voters hear
+	reasonStarved          // its host withholds much more time than a successor's
 	reasonSlow
 	reasonOutsideRegion // the primary region works again
 )
@@ -55,7 +56,7 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 		return stepDown{}
 	}
 	var decision stepDown
-	switch {
+	switch voterOnBetterHost := e.chooseVoterOnBetterHost(v, leadership); {
 	case l.isSwitchoverOpen:
 		decision = stepDown{reason: reasonFailedSwitchover, target: v.getID()}
 	case e.highestEpoch > v.PromisedEpoch:
@@ -67,6 +68,8 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 		decision = stepDown{reason: reasonUnreachable, target: l.writerProxy}
 	case l.regionProxy != "":
 		decision = stepDown{reason: reasonRegionCutOff, target: l.regionProxy}
+	case voterOnBetterHost != "":
+		decision = stepDown{reason: reasonStarved, target: voterOnBetterHost}
 	case l.slowness.IsDue(e.getLatencyLimit(v)):
 		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency, func(Follower) bool { return true }), latency: latency}
 	case l.slowness.IsCommitOverdue():
@@ -99,6 +102,9 @@ func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
 	case reasonOutsideRegion:
 		actions.report(shard.EventReturning, v.PromisedEpoch, "target=%s is in primary_region=%s", next.target, v.Plan.PrimaryRegion)
 		l.regionReturn = regionReturn{} // The target may not run.
+	case reasonStarved:
+		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s has a host that withholds less time: %s", next.target, e.health.Describe(v.Now))
+		next.drainedBy, l.starvation = v.Now+e.timeouts.ElectionTimeout, starvationMonitor{} // The target may not run.
 	case reasonSlow:
 		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s latency=%s target_latency=%s %s",
 			next.target, decision.latency, e.roundTrips.GetReportedLatency(next.target), e.health.Describe(v.Now))
@@ -117,7 +123,9 @@ func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time
 		isHealthy := f.Penalty == PenaltyNone || latency >= Unavailable && f.Penalty < PenaltyRebuilding
 		return isHealthy && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2 && isCredible(f)
 	}
-	successors := e.rankFollowers(v, leadership, isFast)
+	successors := e.rankFollowers(v, leadership, func(f Follower) bool {
+		return isFast(f) && e.roundTrips.GetReportedLatency(f.Member.ID)+e.estimateStolenDelay(leadership, f) < latency/2
+	})
 	if len(successors) == 0 || successors[0].IsBehind {
 		return ""
 	}

@@ -57,6 +57,7 @@ func (r *Replica) advanceDownstreams() {
 		view.Leadership = &tree.Leadership{
 			IsEpochCommitted: l.isEpochCommitted, IsBlocked: r.getBlockedDuration() > r.options.FailureTimeout,
 			Round: l.round, ConfirmedRound: l.confirmedRound, Membership: r.membership,
+			ListSlowParents: func() []string { return electionQueries{r: r}.GetLeadership().ListStarvedFollowers() },
 			IsRecentFollower: func(id string) bool {
 				f := l.followers.findNode(id)
 				return f != nil && f.isReachable(r.clock.now, ackset.RemovalTimeout)

@@ -99,7 +99,9 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 		return
 	}
 	switch isNeeded := r.upstream.HandleRefusal(r.clock.now, id, refusal.Reason); {
-	case !isNeeded || refusal.Reason == tree.RefusalBehind || refusal.Reason == tree.RefusalFarBehind:
+	case !isNeeded || refusal.Reason == tree.RefusalBehind:
+	case refusal.Reason == tree.RefusalFarBehind:
+		r.upstream.RecordRedirect(refusal.SlowParents)
 	case request.Mode == tree.ModeCopy && request.TestedSequence == 0:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", request.Parent, refusal.Reason))
 	case refusal.Reason == tree.RefusalConflict && r.mayStreamFromRelative() && r.isRelative(request.Parent):

@@ -93,7 +93,7 @@ func (ds *Downstreams) compareLogs(now time.Duration, d *downstream, view *Downs
 	case child.Sequence < log.Base():
 		ds.refuse(d, Refusal{Reason: RefusalPurged})
 	case ds.shouldRedirect(d, view):
-		ds.refuse(d, Refusal{Reason: RefusalFarBehind})
+		ds.refuse(d, Refusal{Reason: RefusalFarBehind, SlowParents: view.Leadership.ListSlowParents()})
 	case d.Mode == ModeTail:
 		d.phase, d.isUrgent = phaseAdmitted, !view.Leadership.IsEpochCommitted || view.Leadership.mayCount(d)
 		admissions.Voters = append(admissions.Voters, d.Child)

@@ -139,4 +139,6 @@ type Refusal struct {
 	// IsConfirmed is true if that leader is the published primary and
 	// confirmed its epoch after it found the conflict (T4).
 	IsConfirmed bool
+	// SlowParents is set with RefusalFarBehind, and lists the voters to try last.
+	SlowParents []string `cbor:",omitempty"`
 }

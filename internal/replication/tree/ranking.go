@@ -24,13 +24,14 @@ const (
 //
 // A reader tries the readers of its region that precede it by ID before it leaves
 // the region. Without relays, only the first live one then uses the long link.
-func (t UpstreamView) rankParents(random *rand.Rand) []string {
+// Within a rank, slowParents come last.
+func (t UpstreamView) rankParents(random *rand.Rand, slowParents ...string) []string {
 	getRank := t.getParentRank
 	return t.rankPeers(random, func(a, b shard.Peer) int {
 		if getRank(a) == rankPrecedingReader && getRank(b) == rankPrecedingReader {
 			return cmp.Compare(a.ID, b.ID)
 		}
-		return cmp.Compare(getRank(a), getRank(b))
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareBools(slices.Contains(slowParents, a.ID), slices.Contains(slowParents, b.ID)))
 	})
 }
 

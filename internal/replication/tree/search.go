@@ -39,6 +39,8 @@ type parentSearch struct {
 	hasStalledParent bool
 	// isRedirected is true if the primary has sent this voter to catch up elsewhere.
 	isRedirected bool
+	// slowParents is that of its Refusal.
+	slowParents []string
 }
 
 // shouldSearch reports whether to look beyond the planned parent. A voter
@@ -54,7 +56,7 @@ func (u *Upstream) shouldSearch(now time.Duration, view UpstreamView) bool {
 // one has purged it, all others are asked at once: writes may be waiting for this node.
 func (u *Upstream) continueSearch(now time.Duration, view UpstreamView) (isPurged bool) {
 	s := &u.search
-	parents := view.rankParents(u.options.Random)
+	parents := view.rankParents(u.options.Random, s.slowParents...)
 	if (s.needsPrimary || s.hasStalledParent && !view.IsVerified) && view.Primary != "" && view.Primary != view.Self.ID {
 		parents = slices.Insert(parents, 0, view.Primary)
 	}

@@ -205,6 +205,9 @@ func (u *Upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 	u.search.isRedirected = u.search.isRedirected || reason == RefusalFarBehind
 }
 
+// RecordRedirect makes the search ask slowParents after the other voters (T5).
+func (u *Upstream) RecordRedirect(slowParents []string) { u.search.slowParents = slowParents }
+
 // RecordConflict makes the search ask the primary first (T4).
 func (u *Upstream) RecordConflict() { u.search.needsPrimary = true }
 

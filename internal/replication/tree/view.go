@@ -68,6 +68,8 @@ type Leadership struct {
 	Membership            durability.Membership
 	// IsRecentFollower reports whether node id has acknowledged so recently that it cannot have left the ack set for silence.
 	IsRecentFollower func(id string) bool
+	// ListSlowParents returns the voters from which another would catch up slowly.
+	ListSlowParents func() []string
 }
 
 func hasVoter(peers []shard.Peer, id string) bool {
