@@ -26,6 +26,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Freeing the other side's data after a split](split-cleanup.md)
 - [Backups and change feeds across a split](split-backups-and-feeds.md)
 - [Where primaries run](placement.md)
+- [Hosts that withhold processors](stolen-time.md)
 - [Capped links, lossy links and a starved primary](gray-failures.md)
 
 ## Speed of a commit

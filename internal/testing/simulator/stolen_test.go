@@ -65,3 +65,23 @@ func TestSlowPrimaryHandsOverToStarvedHostOnlyIfThatIsStillFaster(t *testing.T) 
 		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(5 * time.Second) })
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+func TestReturningVoterCatchesUpFromTheBestHost(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		returning, expected := s.others[0], s.others[1]
+		s.starveHostsExcept(expected)
+		s.primary.service.StolenPercent = 0
+		returning.powerOffIndefinitely()
+		s.runFor(3 * time.Second)
+		returning.restorePower()
+		var parent string
+		s.waitUntil("the voter has a parent", func() bool {
+			if returning.getRunningProcess() != nil {
+				parent = returning.getStatus().Parent
+			}
+			return parent != ""
+		})
+		s.expect(parent == expected.id, "the parent is node="+expected.id+", not "+parent)
+	}, useOnlyVoters, useSteadyLoad)
+}
