@@ -44,7 +44,7 @@ const (
 	ReplyReceived  Point = "reply_received"
 	GatewayReplied Point = "gateway_replied"
 	Completed      Point = "completed"
-	// Event is a protocol event. Its sequence is an epoch, and its detail the event's kind.
+	// Event is a protocol event, with an epoch as its sequence and its kind as the detail, or an injected fault.
 	Event Point = "event"
 )
 

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
@@ -189,6 +191,7 @@ func (c *churner) runSteps(ctx context.Context, start time.Time, steps []faultSt
 	for _, step := range steps {
 		sleepUntil(ctx, start.Add(step.offset))
 		_, stepErr := c.churn.Injector.Inject(step.fault)
+		tracepoint.Record[uint64](tracepoint.Event, 0, 0, time.Now(), string(step.fault.Action)+" "+strings.Join(step.fault.Targets, " "))
 		err = errors.Join(err, stepErr)
 	}
 	return err
