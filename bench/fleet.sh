@@ -1,19 +1,22 @@
 #!/usr/bin/env bash
-# Loads a fleet on separate machines through the power loss of one zone, which returns after 8 s:
+# Loads a fleet on separate machines through re-parents and the power loss of one zone, which returns after 8 s:
 #
-#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4]
-#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] --host HOST --subnet PREFIX
+#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] [--all-replicas false]
+#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] [--all-replicas false] --host HOST --subnet PREFIX
 #            --start TIME [--seed 4] [--rate 40000] [--duration 60s] [-- flags of cascade bench]
 #
 # The first form prepares DIRECTORY. Copy it to every machine, and run the
 # second form there as root. LIST is comma-separated: three controllers, then groups of seven
 # machines. A group serves --group-shards shards: it has a load generator, five machines with a
 # voter of each shard, and one in region east with a relay and a reader of each.
+# With --all-replicas true a shard has 29 nodes: a group has an eighth machine, in region west, and each
+# distant machine has two relays and ten readers of each shard.
 source "$(dirname "$0")/common.sh"
-hosts=required dir=required binary=cascade group_shards=4 host='' subnet='' start='' seed=4 rate=40000 duration=60s
+hosts=required dir=required binary=cascade group_shards=4 all_replicas=false host='' subnet='' start='' seed=4 rate=40000 duration=60s
 parse_options "$@"
 IFS=, read -ra machines <<<"$hosts"
-controllers=("${machines[@]:0:3}") machines=("${machines[@]:3}") group_size=7
+controllers=("${machines[@]:0:3}") machines=("${machines[@]:3}") group_size=7 relay_count=1 reader_count=1
+[[ $all_replicas != true ]] || group_size=8 relay_count=2 reader_count=10
 ((${#machines[@]} > 0 && ${#machines[@]} % group_size == 0)) ||
 	fail "--hosts has ${#machines[@]} machines after the controllers, expected a multiple of $group_size"
 
@@ -26,6 +29,15 @@ list_shards() {
 # print_host INDEX ROLE NODE_NAME REGION ZONE BASE_PORT prints an entry of the cluster file's hosts.
 print_host() {
 	echo "  - {host: ${machines[$1]}, role: $2, node_name: $3, region: $4, zone: $5, base_port: $6, shards: [$(list_shards "$1")]}"
+}
+
+# print_distant_hosts INDEX REGION leaves each node ports for 80 shards.
+print_distant_hosts() {
+	local number role
+	for ((number = 0; number < relay_count + reader_count; number++)); do
+		if ((number < relay_count)); then role=relay; else role=reader; fi
+		print_host "$1" "$role" "$2-$role$number" "$2" "$2-a" $((7000 + 80 * number))
+	done
 }
 
 print_cluster_file() {
@@ -42,7 +54,8 @@ print_cluster_file() {
 	for index in "${!machines[@]}"; do
 		case $((index % group_size)) in
 		[1-5]) print_host "$index" voter "voter$((index % group_size))" home "${zones[index % group_size - 1]}" 7000 ;;
-		6) print_host "$index" relay relay east east-a 7000 && print_host "$index" reader reader east east-a 7500 ;;
+		6) print_distant_hosts "$index" east ;;
+		7) print_distant_hosts "$index" west ;;
 		esac
 	done
 }
@@ -53,14 +66,16 @@ prepare_directory() {
 	"$binary" init --dir "$dir" >/dev/null
 }
 
-run_bench() { exec "$binary" bench "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"; }
+run_bench() {
+	exec "$binary" bench churn --switchovers 0 --faults 1 --fault-kinds zone-loss "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"
+}
 
-# generate_load SHARDS reports the failovers of those shards as unplanned.
+# generate_load SHARDS also re-parents a node of those shards every second.
 generate_load() {
 	local shard
 	wait_until "$binary" bootstrap --dir "$dir" --id fleet
 	for shard in ${1//,/ }; do wait_until "$binary" verify "$shard" --dir "$dir"; done
-	run_bench steady --shards "$1" --rate "$rate" "${extra_arguments[@]}"
+	run_bench --shards "$1" --rate "$rate" "${extra_arguments[@]}"
 }
 
 # The lost zone is that of a random shard's primary.
@@ -69,7 +84,7 @@ run_machine() {
 	for ((index = 0; index < ${#machines[@]}; index += group_size)); do
 		[[ ${machines[index]} != "$host" ]] || generate_load "$(list_shards "$index")"
 	done
-	run_bench churn --host "$host" --subnet "$subnet" --real-disks --switchovers 0 --faults 1 --fault-kinds zone-loss
+	run_bench --host "$host" --subnet "$subnet" --real-disks
 }
 
 if [[ -z $host ]]; then prepare_directory; else run_machine; fi
