@@ -108,3 +108,7 @@ The waits of Cascade's own design, for the gateway's batch, the frame and the se
 | One thread for each process wakes fewer processors, and so waits less for the host. | 52% late, against 14%. A primary's one thread saturates: reading requests took 62 ms at the 90th percentile. |
 | Two threads | 1.8% late, but the application machines lost half as much time as in the other run. The gateway took 0.80 core in place of 0.92. |
 | BBR, the machines' default, throttles a stream to a starved voter. | With CUBIC, acknowledgements at equal withheld time were as slow: 18 against 18 ms at the median, and 51 against 50 at the 90th percentile. |
+
+## The fleet's questions
+
+Do 64 shards at 40,000 payments/s stay on time through re-parents and the loss of a zone, and do all 1,856 nodes come through that loss? The first needs about 900 cores. One group of four shards rehearses both runs first.
