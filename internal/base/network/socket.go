@@ -19,8 +19,6 @@ type Socket struct {
 	raw syscall.RawConn
 	// isWaiting is set while the reader waits for input.
 	isWaiting atomic.Bool
-	// waitCount belongs to the reader.
-	waitCount uint64
 
 	mutex      sync.Mutex
 	isBuffered bool
@@ -57,23 +55,17 @@ func (s *Socket) Read(buffer []byte) (size int, err error) {
 	defer s.isWaiting.Store(false)
 	if s.raw == nil {
 		s.isWaiting.Store(true)
-		s.waitCount++
 		return s.Conn.Read(buffer)
 	}
 	pollErr := s.raw.Read(func(descriptor uintptr) (isDone bool) {
 		s.isWaiting.Store(false)
 		size, err = Descriptor(descriptor).Read(buffer)
 		isDone = !errors.Is(err, syscall.EAGAIN)
-		if s.isWaiting.Store(!isDone); !isDone {
-			s.waitCount++
-		}
+		s.isWaiting.Store(!isDone)
 		return isDone
 	})
 	return size, cmp.Or(pollErr, err)
 }
-
-// CountWaits tells the reader how often it has found no input. On an emulated or a datagram link every read counts.
-func (s *Socket) CountWaits() uint64 { return s.waitCount }
 
 // HasUnhandledInput reports whether bytes have arrived that the socket's reader
 // has not read, or after which it has not asked for more.

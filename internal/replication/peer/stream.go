@@ -87,7 +87,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id tree.StreamID, s *
 	}
 	for isChaining := false; ; {
 		var packet delivery
-		readStartedAt, waitCount := time.Now(), c.socket.CountWaits()
+		readStartedAt := time.Now()
 		if err := c.readPacket(&packet); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id tree.StreamID, s *
 			continue
 		}
 		reportedAt, s.meter.isInAppend = time.Now(), true
-		isIdle := reportedAt.Sub(readStartedAt) >= minIdleTime && c.socket.CountWaits() > waitCount // On a starved machine any read takes that long.
+		isIdle := reportedAt.Sub(readStartedAt) >= minIdleTime
 		frames, err := c.readFrames(packet.FrameCount)
 		if s.meter.isInAppend = false; err != nil {
 			return err
