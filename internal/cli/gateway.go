@@ -92,6 +92,7 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 	if err := errors.Join(c.validate(), tracepoint.StartClient(), loadClientCredentials(&c.client, c.authorityFile, c.passwordFile)); err != nil {
 		return err
 	}
+	network.GrowDescriptorTable(c.maxConnectionCount)
 	identity := routing.Identity{User: c.client.Username, Password: c.client.Password}
 	cluster := routing.NewCluster(&routing.Dialer{Dial: dialNode, TLS: c.client.TLS}, c.client.Addresses, identity)
 	defer cluster.Close()
@@ -119,7 +120,7 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 
 // dialNode returns a connection whose system calls do not wake the monitor thread of Go's scheduler.
 func dialNode(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := network.DialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/node"
@@ -40,5 +41,6 @@ func serveNode(ctx context.Context, process serveContext, options node.Options) 
 			return err
 		}
 	}
+	go network.GrowDescriptorTable(process.cluster.Settings.MaxConnections)
 	return node.Run(ctx, options)
 }

@@ -167,9 +167,7 @@ func (l *dualListener) forward(source net.Listener) {
 	for l.lifetime.Err() == nil {
 		var result socketResult
 		result.connection, result.err = source.Accept()
-		if socket, isTCP := result.connection.(*net.TCPConn); isTCP {
-			preferBBR(socket)
-		}
+		ChooseCongestionControl(result.connection)
 		select {
 		case l.accepted <- result:
 		case <-l.lifetime.Done():

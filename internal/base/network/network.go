@@ -79,7 +79,9 @@ func (n *Network) newHTTPClient(dialAddress DialFunc) *http.Client {
 // DialTCP is the DialFunc of the operating system.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	var dialer net.Dialer
-	return dialer.DialContext(ctx, "tcp", address)
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	ChooseCongestionControl(connection)
+	return connection, err
 }
 
 // ExpectServers makes Dial accept only the certificate of a process that

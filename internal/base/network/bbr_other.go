@@ -1,7 +1,0 @@
-//go:build !linux
-
-package network
-
-import "net"
-
-func preferBBR(*net.TCPConn) {}
