@@ -27,11 +27,13 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Backups and change feeds across a split](split-backups-and-feeds.md)
 - [Where primaries run](placement.md)
 - [Hosts that withhold processors](stolen-time.md)
+- [What the stall run can reach](stall-run.md)
 - [Capped links, lossy links and a starved primary](gray-failures.md)
 
 ## Speed of a commit
 
 - [Where the time goes](where-the-time-goes.md)
+- [Congestion control on short links](congestion-control.md)
 - [When to cut a frame](batch-pacing.md)
 - [The processor time of replication](replication-io.md)
 - [An event loop for client connections](event-loop.md)
