@@ -64,6 +64,9 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Payments between shards: one channel for each pair of shards](channels.md)
 - [Payments across a split](payments-across-splits.md)
 - [Reconciling payments between shards](reconcile.md)
+- [Holds that end by a committed time](holds.md)
+- [Statements](statements.md)
+- [Import and export](import-export.md)
 
 ## Clients and the gateway
 

@@ -49,7 +49,8 @@ func (a *account) decode(payload []byte) error {
 	a.buffer = append(a.buffer[:0], payload...)
 	input := decoder{remaining: a.buffer}
 	flags := accountFlags(input.readUvarint())
-	*a = account{flags: flags &^ (flagNewSettings | flagHasHolds | flagHasClockStep), balance: input.readVarint(), floor: input.readVarint(), currency: input.readBytes(), buffer: a.buffer}
+	a.flags, a.balance, a.floor, a.currency = flags&^(flagNewSettings|flagHasHolds|flagHasClockStep), input.readVarint(), input.readVarint(), input.readBytes()
+	a.holds, a.imported, a.statement.stepPage = holdSummary{}, importState{}, 0
 	if flags&flagHasHolds != 0 {
 		a.holds = holdSummary{input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint()}
 	}

@@ -103,26 +103,27 @@ func canPay(available, amount, minBalance int64) bool {
 	return available >= math.MinInt64+amount && available-amount >= minBalance
 }
 
+func (o *transferOperands) isCoveredBy(payer *account) bool {
+	minBalance := payer.floor
+	if o.hasMinBalance {
+		minBalance = max(minBalance, o.minBalance)
+	}
+	return canPay(subtractSaturating(payer.balance, payer.holds.amount), o.amount, minBalance)
+}
+
 func (e *execution) checkAccountDebit(operands *transferOperands, payer *account) (paymentStatus, error) {
 	if payer.flags&flagFrozenDebit != 0 {
 		return paymentFrozenFrom, nil
 	}
-	minBalance := payer.floor
-	if operands.hasMinBalance {
-		minBalance = max(minBalance, operands.minBalance)
-	}
-	isCovered := func() bool {
-		return canPay(subtractSaturating(payer.balance, payer.holds.amount), operands.amount, minBalance)
-	}
-	if isCovered() {
+	if operands.isCoveredBy(payer) {
 		return paymentOK, nil
 	}
 	// A sweep deletes elements, so its account is written even if the payment is declined.
-	sweptCount, err := e.sweepHolds(operands.from, payer, func(int) bool { return !isCovered() })
+	sweptCount, err := e.sweepHolds(operands.from, payer, func(int) bool { return !operands.isCoveredBy(payer) })
 	if sweptCount > 0 {
 		e.putAccount(operands.from, payer)
 	}
-	if isCovered() {
+	if operands.isCoveredBy(payer) {
 		return paymentOK, err
 	}
 	return paymentInsufficient, err

@@ -112,7 +112,7 @@ func (e *execution) putPage(key []byte, target *account) {
 	if len(head.tail) == 0 {
 		return
 	}
-	var rootBuffer [64]int64
+	var rootBuffer [24]int64
 	roots := appendRootTimes(rootBuffer[:0], head.roots)
 	head.pageCount++
 	keptCount := max(len(roots)-bits.TrailingZeros64(head.pageCount), 0)

@@ -20,7 +20,7 @@ func (o *overlay) warmCache(group *Group) {
 		}
 		sum += int(value.balance[len(value.balance)-1])
 		if len(value.value) > 0 {
-			sum += int(value.value[0])
+			sum += int(value.value[0]) + int(value.value[len(value.value)-1])
 		}
 	}
 	runtime.KeepAlive(sum)
