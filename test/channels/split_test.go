@@ -3,9 +3,14 @@
 package channels
 
 import (
+	"encoding/json"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/hashslot"
@@ -66,4 +71,50 @@ func TestEveryDebitIsCreditedOrRefundedOnceThroughSplits(t *testing.T) {
 		t.Errorf("the shards hold total=%d, expected 0", int64(heldTotal))
 	}
 	l.checkOutcomes(h)
+}
+
+// listNodes returns the nodes of shard that are in region.
+func (h *harness) listNodes(shard int, region string) (ids []string) {
+	h.Helper()
+	var status adminapi.Status
+	h.check(json.Unmarshal([]byte(h.run("status --json")), &status))
+	for _, node := range status.Shards[shard].Nodes {
+		if node.Region == region {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+// The other region lacks two payments and a split when the source loses its voters. The child is down meanwhile, and keeps both.
+func TestRepairPassesMovedAccountsAfterAnImposedFork(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{ShardCount: 2, SpareHostCount: 1, Topology: filepath.Join("testdata", "two-regions.yaml")})
+	moved, other := h.getTag(0, 0), h.getTag(1, 0)
+	h.expect("SETNX "+moved+" 100", "0", "1")
+	h.expect("SETNX "+other+" 100", "0", "1")
+	h.expect(fmt.Sprintf("TRANSFER %skept %[1]s %s 1", moved, other), "[ok", "[duplicate")
+	h.run("verify") // It waits for every replica.
+
+	lostVoters := h.listNodes(0, "home")
+	h.check(h.Partition(lostVoters, h.listNodes(0, "east")))
+	lostDebit, lostCredit := fmt.Sprintf("TRANSFER %sdebit %[1]s %s 2", moved, other), fmt.Sprintf("TRANSFER %scredit %[1]s %s 8", other, moved)
+	h.expect(lostDebit, "[ok", "[duplicate")
+	h.expect(lostCredit, "[ok", "[duplicate")
+	h.waitForChannels(1, isSettled)
+	h.splitTag(moved, 2)
+	childNodes := slices.Concat(h.listNodes(2, "home"), h.listNodes(2, "east"))
+	h.check(h.PowerLoss(lostVoters...))
+	h.check(h.Kill(childNodes...))
+	h.check(h.Heal())
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
+	h.check(h.StartProcesses(childNodes...))
+
+	if output := h.run("reconcile --repair"); !strings.Contains(output, "repaired 2 half payments") {
+		t.Errorf("cascade reconcile --repair has output=%q, expected 2 half payments", output)
+	}
+	h.expect(lostDebit, "[duplicate")
+	h.expect(lostCredit, "[duplicate")
+	h.expect("GET "+moved, "105")
+	h.expect("GET "+other, "95")
 }

@@ -5,7 +5,6 @@ package reconcile
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
@@ -20,14 +19,14 @@ type Cut struct {
 	Earlier channel.Outbound
 	Inbound channel.Inbound
 	Later   channel.Outbound
-	// ReplayedAt is zero unless the source gives credit tokens for an inherited channel too, which any replay may have repaired.
+	// ReplayedAt is zero unless an end has inherited channels. This channel's credit tokens then have to cover their replays too.
 	ReplayedAt gtid.GTID
 }
 
 // NewCut takes the states of the source, the destination and again the source of the channel id.
 func NewCut(id channel.ID, states [3]channel.State) Cut {
 	cut := Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: states[2].FindOutbound(id)}
-	if slices.Contains(states[2].InheritedDestinations, id.Destination) {
+	if states[1].HasInherited || states[2].HasInherited {
 		cut.ReplayedAt = states[1].ReplayedAt
 	}
 	return cut

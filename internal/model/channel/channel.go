@@ -135,8 +135,8 @@ type State struct {
 	Held
 	// ReplayedAt is the last replay of any channel to this shard.
 	ReplayedAt gtid.GTID `json:"replayed_at,omitzero"`
-	// InheritedDestinations lists those of the channels that the shard has inherited in a split.
-	InheritedDestinations []int `json:"inherited_destinations,omitempty"`
+	// HasInherited says that the shard has copies of its ancestors' ends, which a split has given it.
+	HasInherited bool `json:"has_inherited,omitempty"`
 	// Blocked lists the first 100 blocked amounts.
 	Blocked []Blocked `json:"blocked,omitempty"`
 }

@@ -113,10 +113,33 @@ func (e *execution) updateInheritedBlocked(head *channel.Outbound, receipt *chan
 		delete(known, string(key))
 	}
 	for _, key := range slices.Sorted(maps.Keys(known)) {
-		route := []byte(key[len(prefix):])
 		e.transaction.DeleteElement([]byte(key))
-		entry := channel.BlockedEntry{Number: binary.BigEndian.Uint64(route[channelIDSize:]), Group: known[key]}
-		head.CreditedAt, err = receipt.CreditedAt, cmp.Or(err, e.addRemoteBlockedCount(decodeChannelID(route), entry, -1))
+		id, entry := decodeBlockedLeg([]byte(key), known[key])
+		head.CreditedAt, err = receipt.CreditedAt, cmp.Or(err, e.addRemoteBlockedCount(id, entry, -1))
 	}
 	return err
+}
+
+// dropAncestorsBlocked forgets the credits that were blocked in the ancestors' channels at an imposed fork. Receipt.InheritedBlocked brings them back.
+func (e *execution) dropAncestorsBlocked() (err error) {
+	var keys [][]byte
+	var groups []uint64
+	lower, upper := []byte{prefixBlockedLeg}, appendChannelKey(nil, prefixBlockedLeg, channel.ID{Source: e.shard})
+	err = e.reader.IterateElements(lower, upper, false, func(key, value []byte) bool {
+		group, _ := binary.Uvarint(value)
+		keys, groups = append(keys, slices.Clone(key)), append(groups, group)
+		return true
+	})
+	for index, key := range keys {
+		e.transaction.DeleteElement(key)
+		id, entry := decodeBlockedLeg(key, groups[index])
+		err = cmp.Or(err, e.addRemoteBlockedCount(id, entry, -1))
+	}
+	return err
+}
+
+// decodeBlockedLeg returns the entry of an element with prefixBlockedLeg, whose key ends with its route.
+func decodeBlockedLeg(key []byte, group uint64) (channel.ID, channel.BlockedEntry) {
+	route := key[len(key)-channelIDSize-8:]
+	return decodeChannelID(route), channel.BlockedEntry{Number: binary.BigEndian.Uint64(route[channelIDSize:]), Group: group}
 }

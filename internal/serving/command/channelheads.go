@@ -143,11 +143,7 @@ func ReadChannels(reader Reader, shard int) (state channel.State, err error) {
 	if state.Outbound, err = listHeads(reader, prefixOutbound, decodeOutbound); err != nil {
 		return state, err
 	}
-	for _, end := range state.Outbound {
-		if end.Source != shard {
-			state.InheritedDestinations = append(state.InheritedDestinations, end.Destination)
-		}
-	}
+	state.HasInherited = slices.ContainsFunc(state.Outbound, func(end channel.Outbound) bool { return end.Source != shard })
 	if state.ReplayedAt, err = readLastReplay(reader); err != nil {
 		return state, err
 	}
@@ -160,7 +156,9 @@ func ReadChannels(reader Reader, shard int) (state channel.State, err error) {
 	if state.Inbound, err = listHeads(reader, prefixInbound, decodeInbound); err != nil {
 		return state, err
 	}
-	state.Inbound = slices.DeleteFunc(state.Inbound, func(end channel.Inbound) bool { return end.Destination != shard })
+	isInherited := func(end channel.Inbound) bool { return end.Destination != shard }
+	state.HasInherited = state.HasInherited || slices.ContainsFunc(state.Inbound, isInherited)
+	state.Inbound = slices.DeleteFunc(state.Inbound, isInherited)
 	if state.Held, err = readHeld(reader, shard); err == nil && state.BlockedCount > 0 {
 		state.Blocked, err = listBlocked(reader)
 	}

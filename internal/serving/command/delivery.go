@@ -1,7 +1,6 @@
 package command
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -95,11 +94,13 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, dec
 		if slot := hashslot.Compute(entry.To); e.primary.GetSlotOwner(slot) != e.primary.Shard && !cededSlots.Contains(slot) {
 			break // Its absence here would say nothing about the account.
 		}
-		head.Applied = head.Applied.Advance(entry, encoded)
-		rejection := channel.Rejection{Number: head.Applied.Number}
-		if rejection.Reason, err = decide(rejection.Number, entry); err != nil {
+		rejection := channel.Rejection{Number: head.Applied.Number + 1}
+		if rejection.Reason, err = decide(rejection.Number, entry); errors.Is(err, errAwaitsRepair) {
+			break
+		} else if err != nil {
 			return err
 		}
+		head.Applied = head.Applied.Advance(entry, encoded)
 		if decided.Entries = batch.Entries[:len(decided.Entries)+len(encoded)]; rejection.Reason == 0 {
 			head.CreditedTotal += entry.GetMovedAmount()
 			continue
@@ -121,7 +122,10 @@ func (e *execution) decideEntry(head *channel.Inbound, number uint64, entry *cha
 	}
 	if entry.IsTakeover() {
 		reason, err := e.decideTakeover(entry)
-		return reason, cmp.Or(err, e.applyTakeover(head, paymentRoute{head.ID, number}, entry, reason))
+		if err != nil {
+			return reason, err
+		}
+		return reason, e.applyTakeover(head, paymentRoute{head.ID, number}, entry, reason)
 	}
 	if _, isTaken, err := e.readTakeoverMark(head, number); isTaken || err != nil || e.primary.isForeign(entry.To) {
 		return channel.ReasonMoved, err

@@ -71,7 +71,7 @@ func (e *execution) findUnrepairedFork() (*split.Fork, error) {
 func (e *execution) observeSourceRepair(head *channel.Inbound, delivery *channel.Delivery) error {
 	fork, err := e.findUnrepairedFork()
 	if fork != nil && fork.Source == delivery.Source && delivery.HasAgreedEverywhere && delivery.CededSlots.Contains(fork.Slots[0].First) {
-		head.IsSourceRepaired = true
+		head.IsSourceRepaired, err = true, cmp.Or(err, e.dropAncestorsBlocked())
 	}
 	return err
 }
@@ -109,6 +109,7 @@ func (e *execution) inheritCredits(id channel.ID, batch channel.Batch) error {
 		}
 	}
 	e.putInbound(&head)
+	e.putElement(replayKey, appendGTID(nil, e.gtid))
 	return cmp.Or(err, e.addHeldTotal(creditedTotal-head.CreditedTotal)) // No total of an inherited end counts.
 }
 

@@ -142,9 +142,14 @@ func (e *execution) retryBlocked() error {
 		if decodeErr != nil {
 			return decodeErr
 		}
-		var isPosted bool
-		if isPosted, err = e.tryPostAmount(&blocked.entry, blocked.side); isPosted {
-			_, _, amount := blocked.side.resolve(&blocked.entry)
+		account, _, amount := blocked.side.resolve(&blocked.entry)
+		isDone := e.primary.isForeign(account) // Both sides of an imposed fork can have it.
+		if isDone {
+			amount = 0
+		} else {
+			isDone, err = e.tryPostAmount(&blocked.entry, blocked.side)
+		}
+		if isDone {
 			e.transaction.DeleteElement(keys[index])
 			_, heldErr := e.addHeld(channel.Held{HeldTotal: -uint64(amount), BlockedCount: -1})
 			err = cmp.Or(err, heldErr, e.addBlockedCount(blocked.route, -1))

@@ -208,23 +208,27 @@ func (e *execution) findCreditToken(payment paymentKeyState, slot int) (gtid.Tok
 		return e.getCreditToken(e.primary.GetSlotOwner(slot))
 	case payment.route.number == 0:
 		return e.getCreditToken(e.primary.findWriter(payment.paidAt))
-	case !payment.route.isGroup():
-		return e.getCreditToken(payment.route.Destination)
 	case splits.slots == nil:
 		return e.getCreditToken(e.primary.Shard)
+	case payment.route.isGroup(): // A finished group leaves no route for each leg.
+		if err := e.checkDestinationsAreKnown(); err != nil {
+			return gtid.Token{}, err
+		}
 	}
-	// A finished group leaves no route for each leg. A token of any later owner covers the credit.
-	if err := e.checkDestinationsAreKnown(); err != nil {
-		return gtid.Token{}, err
+	// A token of any later owner covers the credit. After an imposed fork no other does.
+	owners := []int{splits.slots.GetOwner(slot)}
+	if splits.isChild(owners[0]) {
+		owners = splits.slots.ListOwners(slot)
 	}
-	var token gtid.Token
-	for _, owner := range slices.Backward(splits.slots.ListOwners(slot)) {
-		var err error
-		if token, err = e.getCreditToken(owner); err != nil || token.GTID != (gtid.GTID{}) {
+	for _, owner := range slices.Backward(owners) {
+		if owner <= payment.route.Destination {
+			break
+		}
+		if token, err := e.getCreditToken(owner); err != nil || token.GTID != (gtid.GTID{}) {
 			return token, err
 		}
 	}
-	return token, nil
+	return e.getCreditToken(payment.route.Destination)
 }
 
 // checkDestinationsAreKnown returns a *ChannelError while the routes lack a split that an earlier primary has acted on.

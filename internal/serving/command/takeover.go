@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"errors"
 
 	"example.com/cascade/internal/model/channel"
 )
@@ -10,6 +11,9 @@ import (
 // of them decides the payment. From the first takeover on, a mark holds the outcome, and the origin's channel changes no balance for it.
 //
 //	mark: prefixTaken, origin's channel, number (8 bytes) -> reason, the highest shard that has taken it over (uvarints)
+
+// errAwaitsRepair leaves an entry, and all after it, for a later delivery.
+var errAwaitsRepair = errors.New("the channel of the takeover's origin has not agreed since the recovery")
 
 // takeoverMark is the outcome of an origin.
 type takeoverMark struct {
@@ -48,8 +52,13 @@ func (e *execution) readOrigin(destination int, entry *channel.Entry) (origin ch
 
 // decideTakeover returns the outcome that the origin of entry has, or else the one that it gets now.
 func (e *execution) decideTakeover(entry *channel.Entry) (channel.Reason, error) {
-	if _, mark, err := e.readOrigin(e.primary.Shard, entry); err != nil || mark.reason != channel.ReasonMoved {
+	origin, mark, err := e.readOrigin(e.primary.Shard, entry)
+	if err != nil || mark.reason != channel.ReasonMoved {
 		return mark.reason, err
+	}
+	// The origin may have been credited before an imposed fork. Its replay would then credit the heir again.
+	if e.primary.isOfHeir(entry.To) && e.getHistory().HasRecoveryAfter(origin.AgreedEpoch) {
+		return 0, errAwaitsRepair
 	}
 	if e.primary.isForeign(entry.To) {
 		return channel.ReasonMoved, nil

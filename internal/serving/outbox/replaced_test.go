@@ -2,10 +2,13 @@ package outbox_test
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command/commandtest"
+	"example.com/cascade/internal/serving/outbox"
 )
 
 // Shards 0 and 1 have a forced failover with a false --confirm-stopped, and each new primary reaches only the
@@ -52,4 +55,22 @@ func TestGroupIsPaidOnceIfReplacedVotersOfBothShardsKeepRunning(t *testing.T) {
 			c.expect("TRANSFER {0}new {0}a {1}a 1", "*3 ok @0 @1")
 		}
 	}
+}
+
+// A deposed primary's storage can have its successor's entries. Its delivery of one could be older than the debit.
+func TestDispatcherDeliversNoEntryOfALaterPrimary(t *testing.T) {
+	c := newCluster(t)
+	c.isLost = dropTo(1)
+	c.expect("TRANSFER {0}own {0}a {1}a 1", "*2 pending @0")
+	c.failOver(0)
+	c.shards[0].dispatcher.Tick(c.now)
+	survey := c.events[len(c.events)-1]
+	c.events = nil
+	survey()
+	if _, err := (&commandtest.Connection{Store: c.shards[0].store}).Execute(strings.Fields(tags.Replace("TRANSFER {0}later {0}a {1}a 2"))...); err != nil {
+		t.Fatal(err)
+	}
+	c.isLost = nil
+	c.run(outbox.TickInterval)
+	c.expect("GET {1}a", "101")
 }

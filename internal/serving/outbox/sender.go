@@ -206,7 +206,10 @@ func (s *sender) load() {
 	s.dispatcher.execute(command.NewLoadCall(s.id, end, loadSize), func(result *command.ChannelResult) {
 		if s.isLoading = false; result != nil {
 			for _, entry := range result.Entries {
-				s.enqueue(entry)
+				// A later entry may be a later primary's, whose frame's time this node's clock has not passed.
+				if entry.Position.Number <= s.last {
+					s.enqueue(entry)
+				}
 			}
 		}
 		if s.getPosition(len(s.queue)).Number == end { // Storage may not have applied them yet.

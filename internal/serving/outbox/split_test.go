@@ -311,7 +311,7 @@ func TestRetryAfterARecoveryWaitsForThePayeesEarlierOwner(t *testing.T) {
 	c.run(time.Second)
 	c.expect("TRANSFER {0}p {0}a {1}a 1", "-CHANNEL lost_debits")
 	c.repairAll([]int{0, 1, 3})
-	c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 duplicate @0 @1")
+	c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 duplicate @0 @3")
 	c.expectBalances(99, 100, 101, 100)
 }
 
@@ -368,6 +368,46 @@ func TestSplitIsRefusedWhileACreditIsBlocked(t *testing.T) {
 	c.run(12 * time.Second)
 	c.split("{0}", "{1}")
 	c.expectBalances(97, 100, 101, 102)
+}
+
+func TestAmountThatWasBlockedAtAnImposedForkArrivesOnce(t *testing.T) {
+	for index, tag := range []string{"{0}", "{1}"} {
+		c := newCluster(t)
+		request := c.blockCredit()
+		forceFailovers := c.saveUnsplitShard(index)
+		c.expect("SET {1}a 100", "+OK")
+		c.run(12 * time.Second)
+		c.split(tag)
+		c.publishSplits()
+		forceFailovers()
+		c.repairAll([]int{0, 1, 2, 3})
+		if index == 1 {
+			c.expect(request, "*3 pending ...")
+			c.expect("SET {1}a 100", "+OK")
+			c.run(12 * time.Second)
+		}
+		c.expect(request, "*3 ok ...")
+		c.expectBalances(97, 100, 101, 102)
+		c.expectNothingInTransit()
+	}
+}
+
+// The source has settled a credit that the payee's shard loses with its fork, while the payer's new owner still asks for it.
+func TestTakeoverWaitsForTheReplayOfItsOrigin(t *testing.T) {
+	c := newCluster(t)
+	forceFailovers := c.saveUnsplitShard(1)
+	c.isReceiptLost = dropTo(1)
+	c.expect("TRANSFER {0}p {0}a {1}a 1", "*2 pending @0")
+	c.isLost, c.isReceiptLost = func(delivery channel.Delivery) bool { return delivery.Source == 3 }, nil
+	c.split("{0}", "{1}")
+	c.publishSplits()
+	c.run(5 * time.Second)
+	forceFailovers()
+	c.isLost = nil
+	c.run(5 * time.Second)
+	c.repairAll([]int{0, 1, 2, 3, 4})
+	c.expectBalances(99, 100, 101, 100)
+	c.expectNothingInTransit()
 }
 
 func TestCreditThatAForcedFailoverBlocksAgainIsPending(t *testing.T) {

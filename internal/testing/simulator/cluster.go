@@ -33,6 +33,8 @@ type cluster struct {
 
 	// splits lists those that have started.
 	splits []*splitter
+	// needsSurvivors gives runSplits two first shards, whose other region can take over.
+	needsSurvivors bool
 	// onForkRequest, unless nil, is called whenever a controller calls the source of a split.
 	onForkRequest func(*splitter)
 	links         shardLinks

@@ -66,7 +66,12 @@ func TestClusterSeedReplaysExactly(t *testing.T) {
 func TestSplitPaymentSeeds(t *testing.T) {
 	t.Parallel()
 	runClusterSeeds(t, RunSplitPayments, "leg_across_fork_of_payer", "leg_across_fork_of_payee", "started_split_of_child", "refunded_leg", "checked_cut",
-		"repaired_lost_debit", "repaired_lost_credit", "repair_by_heirs", "cleaned_key")
+		"repaired_lost_debit", "repaired_lost_credit", "cleaned_key")
+}
+
+func TestImposedForkSeeds(t *testing.T) {
+	t.Parallel()
+	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs")
 }
 
 func TestAccountSeeds(t *testing.T) {

@@ -53,12 +53,19 @@ func RunSplits(seed uint64, trace io.Writer) (Statistics, error) {
 
 // runSplits calls startLoad once the first shards run, and check once every shard has converged after the splits.
 func (c *cluster) runSplits(startLoad, check func()) error {
-	for range drawElement(c.random, 1, 1, 2) {
+	shardCount := drawElement(c.random, 1, 1, 2)
+	if c.needsSurvivors {
+		shardCount = 2
+	}
+	for range shardCount {
 		config := drawConfig(c.random)
 		config.relayCount, config.readerCount = min(config.relayCount, 1), min(config.readerCount, 1)
 		config.formatVersion, config.hasDistantZones = shard.MaxFormatVersion, true
 		if c.drawChance(0.15) {
 			config.hasThreeRegions, config.hasRemoteVoter, config.rule = true, false, durability.RegionMajority
+		}
+		if c.needsSurvivors {
+			config.relayCount, config.readerCount, config.hasThreeRegions, config.hasRemoteVoter, config.rule = 1, 2, false, false, durability.Majority
 		}
 		c.addShard(config).startController()
 	}

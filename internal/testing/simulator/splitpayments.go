@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -16,16 +17,27 @@ func RunSplitPayments(seed uint64, trace io.Writer) (Statistics, error) {
 	return newCluster(newEnvironment(newRandom(seed), trace)).runSplitPayments()
 }
 
+// RunImposedForks is RunSplitPayments with two first shards, in which the first split always loses its fork and its home region.
+func RunImposedForks(seed uint64, trace io.Writer) (Statistics, error) {
+	c := newCluster(newEnvironment(newRandom(seed), trace))
+	c.needsSurvivors = true
+	return c.runSplitPayments()
+}
+
 func (c *cluster) runSplitPayments() (Statistics, error) {
 	c.payers.tagCount, c.payers.atomicShare, c.links.addedLatency = 4, 0.5, drawMilliseconds(c.random, 5, 20, 60)
 	// A blocked amount, which is likely beside such accounts, prevents a split.
 	c.payers.hasFullAccounts = c.drawChance(0.3)
 	c.payers.retention, c.payers.keepsJournals = drawMilliseconds(c.random, 0, 0, 0, 5000), true
-	remainingLossCount := drawElement(c.random, 0, 1, 2)
+	remainingLossCount, losses := drawElement(c.random, 0, 1, 2), []func(*splitter){c.loseWritesAtFork, (*splitter).loseFork}
+	if c.needsSurvivors {
+		remainingLossCount, losses = 1, losses[1:]
+	}
 	c.onForkRequest = func(sp *splitter) {
 		if remainingLossCount > 0 {
 			remainingLossCount--
-			c.startScript(drawElement(c.random, c.loseWritesAtFork, sp.loseFork))
+			loseWrites := drawElement(c.random, losses...)
+			c.startScript(func() { loseWrites(sp) })
 		}
 		for range min(20, 2*maxPaymentCount-len(c.payers.payments)) {
 			c.schedule(c.drawDuration(0, c.links.addedLatency), func() { c.payers.sendPayment(c.payers.drawPayment(), retryCount) })
@@ -41,7 +53,7 @@ func (c *cluster) runSplitPayments() (Statistics, error) {
 }
 
 // loseWritesAtFork is a script in which some shard loses the writes that follow a fork, or that surround it.
-func (c *cluster) loseWritesAtFork() {
+func (c *cluster) loseWritesAtFork(*splitter) {
 	c.runFor(c.drawDuration(0, 4*c.links.addedLatency))
 	if primary := drawElement(c.random, c.shards...).findPrimary(); primary != nil && primary.hasSlots() {
 		primary.loseLeadingVoters()
@@ -57,13 +69,28 @@ func (sp *splitter) loseFork() {
 			for _, distant := range s.nodes {
 				if home.region == homeRegion && distant.region != homeRegion {
 					s.network.cutBothWays(home.index, distant.index, lag+time.Second)
+					s.network.cutBothWays(s.network.getStoreIndex(), distant.index, lag) // That is the way to the other side.
 				}
 			}
 		}
 	}
 	sp.runFor(lag)
-	sp.loseHomeRegion(nil, 3*time.Second)
-	sp.runFor(6 * time.Second)
+	sides := []*simulation{sp.source, sp.child}
+	for _, n := range slices.Concat(sp.source.nodes, sp.child.nodes) {
+		if n.region == homeRegion {
+			n.losePower(8 * time.Second)
+		}
+	}
+	sp.runFor(2500 * time.Millisecond)
+	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true}
+	for range 3 { // A child is refused until its source has been recovered.
+		for _, s := range sides {
+			if !s.isCanceledChild() {
+				s.controller.submitRecovery(request)
+			}
+			sp.runFor(time.Second)
+		}
+	}
 }
 
 // hasSlots is false for the child of a split that has not forked.
