@@ -12,10 +12,10 @@ import (
 
 // progressBar shows one stage at a time. On a terminal it redraws its line; elsewhere it prints a line every few seconds.
 type progressBar struct {
-	output             io.Writer
-	isTerminal         bool
-	stage              string
-	startedAt, drawnAt time.Time
+	output                 io.Writer
+	isTerminal, isComplete bool
+	stage                  string
+	startedAt, drawnAt     time.Time
 }
 
 func newProgressBar(output io.Writer) *progressBar {
@@ -32,9 +32,10 @@ func (p *progressBar) showProgress(stage string, done, total int64) {
 	if stage != p.stage {
 		p.stage, p.startedAt, p.drawnAt = stage, now, time.Time{}
 	}
-	if done < total && now.Sub(p.drawnAt) < interval {
+	if p.isComplete && !p.drawnAt.IsZero() || done < total && now.Sub(p.drawnAt) < interval {
 		return
 	}
+	p.isComplete = done >= total
 	share := min(float64(done)/float64(max(total, 1)), 1)
 	line := fmt.Sprintf("%-18s [%-*s] %3d%%", stage, width, strings.Repeat("#", int(share*width)), int(share*100))
 	if elapsed := now.Sub(p.startedAt); elapsed > time.Second && share > 0 && share < 1 {

@@ -111,7 +111,10 @@ func (x *exporter) writeFiles(ctx context.Context, files *outputFiles) error {
 		x.payments = ledgerfile.NewWriter(file, ledgerfile.Payments, x.Format)
 	}
 	if err := x.readCut(ctx); err != nil {
-		return errors.Join(x.checkOwners(ctx), err)
+		if errors.Is(err, client.ErrSplit) {
+			return errors.New("a shard was split during the export; run it again")
+		}
+		return err
 	}
 	accountsFile, err := files.createFile("accounts." + string(x.Format))
 	if err := errors.Join(err, x.checkOwners(ctx), x.scanned.Flush()); err != nil {

@@ -18,6 +18,8 @@ const (
 	lanesPerShard = 16
 	maxLaneCount  = 256
 	batchSize     = 500
+	// A lane sends all its queued batches together, so that one account with most of the payments does not wait for a round trip after each.
+	maxQueuedBatchCount = 16
 )
 
 // request is a command that is safe to repeat, about one account.
@@ -40,9 +42,12 @@ func runLanes(ctx context.Context, cluster *client.Client, produce func(ctx cont
 	var senders sync.WaitGroup
 	lanes := make([]lane, min(lanesPerShard*len(cluster.ListShards()), maxLaneCount))
 	for index := range lanes {
-		lanes[index].batches = make(chan []request, 2)
+		lanes[index].batches = make(chan []request, maxQueuedBatchCount)
 		senders.Go(func() {
 			for batch := range lanes[index].batches {
+				for range len(lanes[index].batches) {
+					batch = append(batch, <-lanes[index].batches...)
+				}
 				if err := sendBatch(ctx, cluster, batch); err != nil {
 					cancel(err)
 				}
