@@ -85,6 +85,11 @@ func (c *Call) IsPayment() bool {
 	return c.spec.Flags&commandspec.FlagPayment != 0 && c.channelResult == nil
 }
 
+// MayPrefetchInBatch reports whether the call reads only the keys that it names and has a short reply, so that its group can read them together.
+func (c *Call) MayPrefetchInBatch() bool {
+	return c.spec == transferSpec || c.spec == historySpec || c.channelResult != nil
+}
+
 // IsIdempotent reports whether the call can be re-sent after an unknown outcome.
 // An EXEC after WATCH cannot: its retry would report an abort even if it had committed.
 func (c *Call) IsIdempotent() bool {

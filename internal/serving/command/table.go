@@ -21,6 +21,7 @@ var (
 	captureSpec       = define("capture", implementation{})
 	releaseSpec       = define("release", implementation{parse: parseRelease, run: runRelease})
 	balanceAtSpec     = define("balance", implementation{})
+	historySpec       = define("cascade.history", implementation{parse: parseHistory, run: runHistory})
 	atomicSpec        = define("atomic", implementation{})
 	withGTIDSpec      = define("withgtid", implementation{run: runWithGTID})
 	idempotentSpec    = define("idempotent", implementation{run: runIdempotent})
@@ -36,12 +37,11 @@ var (
 var definitions = orderDefinitions([]*definition{
 	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, tokenWatchSpec, requireSpec,
 	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, sessionSpec, numberedSpec, fenceSpec, fcallSpec, fcallReadOnlySpec,
-	holdSpec, captureSpec, releaseSpec, balanceAtSpec,
+	holdSpec, captureSpec, releaseSpec, balanceAtSpec, historySpec,
 	define("account.open", implementation{parse: parseAccountOpen, run: runAccountOpen}),
 	define("account.get", implementation{run: runAccountGet}),
 	define("account.freeze", implementation{parse: parseAccountFreeze, run: runAccountFreeze}),
 	define("cascade.import", implementation{run: runImport}),
-	define("cascade.history", implementation{parse: parseHistory, run: runHistory}),
 	define("cascade.export", implementation{run: runExport}),
 	define("statement", implementation{run: runStatement}),
 	define("cascade.channels", implementation{run: runChannels}),

@@ -57,7 +57,7 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 	firstIndex, previousSize, keys := len(group.prefetched), group.valueSize, target.call.Keys()
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
 	var err error
-	if isTransfer := target.call.Name() == "transfer"; isTransfer || target.call.GetChannelResult() != nil {
+	if isTransfer := target.call.Name() == "transfer"; target.call.MayPrefetchInBatch() {
 		if slot, isCrossSlot := target.call.GetPayeeSlot(); isCrossSlot && e.settings.GetSlotOwner(slot) != e.settings.Shard {
 			keys = keys[:len(keys)-1]
 		}

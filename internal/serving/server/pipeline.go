@@ -88,7 +88,7 @@ func (p *pipeline) selectShare() {
 }
 
 // mayBlock reports whether adding the prepared call to a group reads storage. A TRANSFER's keys are read at the flush.
-func (p *pipeline) mayBlock() bool { return p.client.Call.Name() != "transfer" }
+func (p *pipeline) mayBlock() bool { return !p.client.Call.MayPrefetchInBatch() }
 
 func (p *pipeline) isFull() bool {
 	return len(p.replies.Buffer) >= maxLocalReplySize || p.group != nil && p.group.IsFull()
