@@ -16,7 +16,7 @@ import (
 
 const (
 	lanesPerShard = 16
-	maxLaneCount  = 256
+	maxLaneCount  = 128
 	batchSize     = 500
 	// A lane sends all its queued batches together, so that one account with most of the payments does not wait for a round trip after each.
 	maxQueuedBatchCount = 16
