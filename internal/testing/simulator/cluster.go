@@ -35,8 +35,8 @@ type cluster struct {
 	splits []*splitter
 	// needsSurvivors gives runSplits two first shards, whose other region can take over.
 	needsSurvivors bool
-	// onForkRequest, unless nil, is called whenever a controller calls the source of a split.
-	onForkRequest func(*splitter)
+	// onForkRequest, unless nil, is called whenever a controller calls the source of a split, and may delay that call.
+	onForkRequest func(*splitter) (delay time.Duration)
 	links         shardLinks
 	payers        payers
 	// scripts holds the coroutine of each shard's faults and checks that has not ended.

@@ -255,7 +255,10 @@ func (sp *splitter) runStep() {
 func (sp *splitter) callSource(view planner.SplitView, call func(*protocol.Replica, split.Split) (*split.Result, error)) {
 	primary := sp.source.findNode(view.Source.Record.Primary)
 	if sp.calledAt = sp.now; sp.onForkRequest != nil {
-		sp.onForkRequest(sp)
+		if delay := sp.onForkRequest(sp); delay > 0 {
+			sp.schedule(delay, func() { sp.callSource(view, call) })
+			return
+		}
 	}
 	sp.observeStep()
 	sp.links.transmit(clientSide, sp.request.Source, func() {

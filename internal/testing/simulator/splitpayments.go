@@ -33,7 +33,11 @@ func (c *cluster) runSplitPayments() (Statistics, error) {
 	if c.needsSurvivors {
 		remainingLossCount, losses = 1, losses[1:]
 	}
-	c.onForkRequest = func(sp *splitter) {
+	c.onForkRequest = func(sp *splitter) (delay time.Duration) {
+		if remainingLossCount > 0 && c.needsSurvivors { // The burst then precedes the fork, and is lost with it.
+			delay = c.drawDuration(0, 8*c.links.addedLatency)
+			sp.stoppedUntil = max(sp.stoppedUntil, c.now+delay)
+		}
 		if remainingLossCount > 0 {
 			remainingLossCount--
 			loseWrites := drawElement(c.random, losses...)
@@ -42,6 +46,7 @@ func (c *cluster) runSplitPayments() (Statistics, error) {
 		for range min(20, 2*maxPaymentCount-len(c.payers.payments)) {
 			c.schedule(c.drawDuration(0, c.links.addedLatency), func() { c.payers.sendPayment(c.payers.drawPayment(), retryCount) })
 		}
+		return delay
 	}
 	err := c.runSplits(func() {
 		c.payers.start()
@@ -62,7 +67,7 @@ func (c *cluster) loseWritesAtFork(*splitter) {
 
 // loseFork is a script in which both sides of a split lose their home region, whose last writes have not left it.
 func (sp *splitter) loseFork() {
-	lag := sp.drawDuration(100*time.Millisecond, time.Second)
+	lag := sp.drawDuration(500*time.Millisecond, 1500*time.Millisecond)
 	sp.tracef("FAULT", "lose_fork split=%s lag=%s", sp.request.ID, lag)
 	for _, s := range []*simulation{sp.source, sp.child} {
 		for _, home := range s.nodes {
