@@ -107,12 +107,15 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 
 // startShards starts the nodes shard by shard, a few shards ahead of the last writable one.
 func (c *Cluster) startShards(ctx context.Context) error {
-	nodeIDs := make(map[int][]string)
+	nodeIDs, shards := make(map[int][]string), c.Config.ListShards()
 	for _, node := range c.Config.Nodes {
-		shard := min(node.Shard, len(nodeIDs)-1) // The nodes of splits start last.
+		shard := node.Shard
+		if !slices.Contains(shards, shard) { // Spare nodes, and those of later splits, start last.
+			shard = shards[len(shards)-1]
+		}
 		nodeIDs[shard] = append(nodeIDs[shard], node.ID)
 	}
-	for _, shard := range c.Config.ListShards() {
+	for _, shard := range shards {
 		if shard >= maxStartingShardCount && shard < c.Config.ShardCount {
 			if _, err := c.WaitForPrimary(ctx, shard-maxStartingShardCount); err != nil {
 				return err
