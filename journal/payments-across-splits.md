@@ -44,6 +44,10 @@ If the two sides keep *different* frames from before the fork, a payment between
 | Losing each shard in turn, at each step of four requests | A held count never returned to zero. | A restored promise that its group no longer awaited was sent on too, and replaced the awaited one. |
 | The same with an imposed fork | A refund without a debit. | A takeover whose record was absent was taken for one whose record was deleted. |
 | Seed 89 of `TestSplitPaymentSeeds` | A child's credit token preceded a replay. | The replay was in the source's channel, and the child's had never stopped. Receipts now carry the destination's last replay. |
+| That test, with an imposed fork | A blocked amount was posted on both sides. | An imposed fork passes no refusal, and I had relied on the refusal. |
+| `TestImposedForkSeeds` | A payment was credited twice. | Its takeover followed the payee to the child, and then the replay of its lost origin credited the child too. Such a takeover now waits. |
+| Seed 78, without any loss | A restore to a time had a credit without its debit. | A deposed primary had loaded its successor's entry from storage, and delivered it with its own, earlier time. That needed no split. |
+| Counting what the seeds reach | The repair by heirs ran in 1 of 120 seeds that were meant for it. | The fork came before the burst. With the call delayed, it runs 41 times. |
 | Writing the mutants | Debiting a moved entry again passed every test. | No test lost a debit that had followed the split. |
 
 ## Refusals

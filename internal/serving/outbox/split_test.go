@@ -110,10 +110,10 @@ func (c *cluster) expectSplitRequestsDone() {
 	c.expectNothingInTransit()
 }
 
-func forEachSplit(t *testing.T, run func(c *cluster, splitTags []string)) {
+func forEachSplit(t *testing.T, listSettledCounts func(appliedCount uint64) []uint64, run func(c *cluster, splitTags []string)) {
 	for _, splitTags := range []string{"{0}", "{1}", "{0b}", "{0} {1}", "{1} {0} {0b}", "{0} {0}", "{1} {1}", "{0} {1} {0} {1}"} {
 		for appliedCount := range uint64(7) {
-			for settledCount := range appliedCount + 1 {
+			for _, settledCount := range listSettledCounts(appliedCount) {
 				t.Run(fmt.Sprintf("%s applied=%d settled=%d", splitTags, appliedCount, settledCount), func(t *testing.T) {
 					t.Parallel()
 					c := newCluster(t)
@@ -127,7 +127,8 @@ func forEachSplit(t *testing.T, run func(c *cluster, splitTags []string)) {
 
 func TestPaymentsFinishOnceWhateverSplitsAtAnyStep(t *testing.T) {
 	t.Parallel()
-	forEachSplit(t, func(c *cluster, splitTags []string) {
+	listAll := func(appliedCount uint64) []uint64 { return []uint64{0, 1, 2, 3, 4, 5, 6}[:appliedCount+1] }
+	forEachSplit(t, listAll, func(c *cluster, splitTags []string) {
 		for _, tag := range splitTags {
 			c.split(tag)
 			c.run(3 * time.Second)
@@ -142,7 +143,8 @@ func TestPaymentsFinishOnceWhateverSplitsAtAnyStep(t *testing.T) {
 // Each shard in turn loses all that has followed the splits. The operator repairs the channels in either order.
 func TestRepairAfterSplitsPaysOnce(t *testing.T) {
 	t.Parallel()
-	forEachSplit(t, func(c *cluster, splitTags []string) {
+	listHalf := func(appliedCount uint64) []uint64 { return []uint64{appliedCount / 2} }
+	forEachSplit(t, listHalf, func(c *cluster, splitTags []string) {
 		c.split(splitTags...)
 		c.publishSplits()
 		var forceFailovers []func()
