@@ -63,3 +63,10 @@ The cost is head-of-line blocking between clients. Writes and reads have separat
 
 It first listened only on loopback, because a shared gateway is one more process that can pause. That advice stands, but some
 platforms cannot run a process beside the application, so it may now listen elsewhere if both sides use TLS and accounts.
+
+## redis-py reorders a pipeline at a crash
+
+In one run on a busy machine, both redis-py clients had one `ATOMIC` of a pipeline of 200 execute after all the others. The first suspects were new: forwarding across splits, and the refusals of overload.
+No node was involved. After `MOVED`, redis-py sends the commands one at a time. If one uses up its attempts on a dead primary, the library records the error and goes on with the next, which reaches the successor.
+It then repeats the pipeline, in which only the skipped command is new. Killing the primary at the 28th command showed that in one of five runs on the build before those changes, and in none of five after them.
+The test now accepts any order from direct redis-py once the primary has crashed, and still requires each request to execute once. Switchovers and the other libraries are checked as before.

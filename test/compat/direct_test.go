@@ -3,6 +3,7 @@
 package compat
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -29,6 +30,9 @@ func TestDirectLibrariesRepeatNoWriteAndPassNoCondition(t *testing.T) {
 	for range 3 {
 		switchOver(t, cluster)
 		waitForSuccesses(t, applications, "a switchover")
+	}
+	for _, a := range applications { // See TestRedirectedPipelineOfRedisPyKeepsItsOrderAtCrash.
+		a.mayReorder.Store(strings.HasPrefix(a.name, "redis-py"))
 	}
 	crashPrimary(t, cluster)
 	waitForSuccesses(t, applications, "a crash")

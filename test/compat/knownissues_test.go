@@ -65,3 +65,8 @@ func TestRedirectedPipelineOfRedisPyTakesFewRoundTrips(t *testing.T) {
 	requireNoError(t, err)
 	knownissuetest.ExpectFailure(t, roundTripCount > commandCount, "command_count=%d took round_trip_count=%d, expected 2", commandCount, roundTripCount)
 }
+
+func TestRedirectedPipelineOfRedisPyKeepsItsOrderAtCrash(t *testing.T) {
+	result := runAfterSwitchover(t, "python", "python/reordered_pipeline.py")
+	knownissuetest.ExpectFailure(t, result == "reordered", "the pipeline has result=%q, expected ordered", result)
+}

@@ -3,6 +3,7 @@
 package compat
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,6 +34,8 @@ type incrementer struct {
 	name         string
 	send         sendFunc
 	successCount atomic.Int64
+	// mayReorder is set once the library itself may change the order of a pipeline. Each request must still execute once.
+	mayReorder atomic.Bool
 }
 
 // workload is how an incrementer writes.
@@ -71,6 +74,11 @@ func (a *incrementer) runPipelines(ctx context.Context, t *testing.T, kind workl
 		if len(values) != 2*count {
 			t.Errorf("%s: reply=%.100q has count=%d, expected %d", a.name, reply, len(values), 2*count)
 			return
+		}
+		if a.mayReorder.Load() {
+			results := slices.Collect(slices.Chunk(values, 2))
+			slices.SortFunc(results, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a[0]), len(b[0])), cmp.Compare(a[0], b[0])) })
+			values = slices.Concat(results...)
 		}
 		first, _ := strconv.Atoi(values[0])
 		for index, value := range values {
