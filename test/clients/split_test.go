@@ -85,9 +85,22 @@ func incrementInOrder(ctx context.Context, pipeline redis.Pipeliner, keys []stri
 	return nil
 }
 
+// scanPrimary reads one page on a new connection, on which no write has been refused.
+func scanPrimary(ctx context.Context, cluster *devcluster.Cluster, shard int, cursor uint64) (keys []string, next uint64, err error) {
+	primary, err := cluster.WaitForPrimary(ctx, shard)
+	if err != nil {
+		return nil, 0, err
+	}
+	connection := redis.NewClient(&redis.Options{Addr: primary.Client.Address, ReadTimeout: time.Minute})
+	defer connection.Close()
+	return connection.Scan(ctx, cursor, "", 20).Result()
+}
+
 func TestClientsFollowSplits(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{SpareHostCount: 3, Role: config.RoleReadWrite})
+	cluster := devtest.Start(t, devcluster.Options{SpareHostCount: 3, Role: config.RoleReadWrite, Configure: func(cluster *config.Cluster) {
+		cluster.Settings.FailureTimeout = 5 * time.Second // A direct library may get errors of its own from an election.
+	}})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	var lostCount atomic.Int64
@@ -153,9 +166,7 @@ func TestClientsFollowSplits(t *testing.T) {
 		}
 	}
 	waitForRounds()
-	first, err := stock.MasterForKey(ctx, "")
-	requireNoError(t, err)
-	_, cursor, err := first.Scan(ctx, 0, "", 5).Result()
+	_, cursor, err := scanPrimary(ctx, cluster, 0, 0)
 	requireNoError(t, errors.Join(err, proxied.Scan(ctx, 0, "", 5).Err()))
 	for _, request := range []adminapi.Request{{Shard: new(0), Slots: "4000-12000"}, {Shard: new(1), Slots: "4000-6000,9000-10000"}} {
 		request.Kind = adminapi.KindSplitShard
@@ -168,27 +179,20 @@ func TestClientsFollowSplits(t *testing.T) {
 		t.Errorf("shards=%v lost_count=%d, expected three shards and some lost replies", shards, lostCount.Load())
 	}
 
-	if err := first.Scan(ctx, cursor, "", 5).Err(); err == nil || !strings.Contains(err.Error(), "split during the scan") {
+	if _, _, err := scanPrimary(ctx, cluster, 0, cursor); err == nil || !strings.Contains(err.Error(), "split during the scan") {
 		t.Errorf("SCAN with a cursor from before the split: error=%v", err)
 	}
 	if err := proxied.Scan(ctx, 0, "", 5).Err(); err == nil || !strings.Contains(err.Error(), "covers one shard") {
 		t.Errorf("SCAN through the gateway: error=%v", err)
 	}
-	scannedKeys := make(chan string, 3*len(allKeys))
-	requireNoError(t, stock.ForEachMaster(ctx, func(ctx context.Context, primary *redis.Client) error {
-		for cursor := uint64(0); ; {
-			keys, next, err := primary.Scan(ctx, cursor, "", 5).Result()
-			for _, key := range keys {
-				scannedKeys <- key
-			}
-			if cursor = next; err != nil || cursor == 0 {
-				return err
-			}
-		}
-	}))
 	var actual []string
-	for len(scannedKeys) > 0 {
-		actual = append(actual, <-scannedKeys)
+	for _, shard := range direct.ListShards() {
+		for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
+			var keys []string
+			keys, cursor, err = scanPrimary(ctx, cluster, shard, cursor)
+			requireNoError(t, err)
+			actual = append(actual, keys...)
+		}
 	}
 	if slices.Sort(actual); !slices.Equal(actual, slices.Sorted(slices.Values(allKeys))) {
 		t.Errorf("the primaries have listed keys=%v, expected each of key_count=%d once", actual, len(allKeys))
