@@ -202,7 +202,6 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 		p.interpreter.Discard()
 	} else if hasWrites {
 		p.commitTransaction(precomputation)
-		p.open.hasDelivery = p.open.hasDelivery || string(request.call.Arguments[0]) == "cascade.deliver"
 	}
 	return err
 }

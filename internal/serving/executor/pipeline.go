@@ -75,8 +75,7 @@ type batch struct {
 	stateEnd    gtid.Sequence
 	payloadSize int
 	// entries is what the frame adds to the outbox.
-	entries     []channel.Queued
-	hasDelivery bool
+	entries []channel.Queued
 	// round is the confirmation round of a batch that has no frame.
 	round    uint64
 	sealedAt time.Time
@@ -266,11 +265,7 @@ func (p *pipeline) getSealDelay() time.Duration {
 	if len(p.sealed) == 0 || p.transaction.Size() >= p.limits.frameSize {
 		return 0
 	}
-	interval := p.limits.batchInterval
-	if p.open.hasDelivery {
-		interval /= 2
-	}
-	return interval - p.now.Sub(p.sealed[len(p.sealed)-1].sealedAt)
+	return p.limits.batchInterval - p.now.Sub(p.sealed[len(p.sealed)-1].sealedAt)
 }
 
 // getTimeout returns the time after which step has work without any event, or 0 for never.
