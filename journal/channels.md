@@ -48,8 +48,22 @@ Those 192 nodes shared 16 cores of a saturated machine, with medians of 0.4 to 3
 ## Latency
 
 The median at 40,000/s a shard was 13.8 to 14.0 ms, against 5.7 to 6.0 ms within a slot. The client gets `ok` from the receipt, before the settlement, and up to 32 deliveries are in flight.
-That leaves two commits with frames 2.3 times as large, each after a wait for its frame, and a round trip between the primaries. Sealing a frame with a delivery after a third of `frame_interval` was tried
-only on a saturated machine, where the runs varied tenfold, so it is not in the code.
+That leaves two commits with frames 2.3 times as large, each after a wait for its frame, and a round trip between the primaries.
+
+The destination's wait for its frame, 1.5 ms on average, looked like the cheapest part to remove. The commit "Try sealing a frame with a delivery sooner" does that, and **it gains nothing**.
+These are runs of 6 s at 40,000/s a shard on an otherwise idle 32-core machine, with the conditions of [the manual](../docs/performance.md#payments-between-shards).
+
+| a frame with a delivery is sealed | median (ms) | cores of a primary; of a voter |
+|---|---|---|
+| Within a slot, for comparison | 6.1; 6.9 on a busy host | 1.11; 0.39 |
+| After `frame_interval` | 15.1; 33.5 on a busy host | 1.69; 0.50 |
+| After half of it | 17.0; 17.5 | 1.94; 0.59 |
+| At once | 15.8; 17.2 | 1.84; 0.59 |
+
+More frames cost more than they save. At capacity, single runs gave 461,000/s within a slot and 191,000/s between shards, which is 0.54 for each core. Both stopped at 226 to 239 MB/s from each primary, while it used 2.3 to 3 of its 5 cores.
+The ten nodes share one disk, so that is the likely limit, and the steady run then uses 42% of it against 17%. A run on separate disks or in memory would show that, and was not made.
+
+A primary's profile at capacity, without TLS, has no single cause: all commands take 14%, of which sending a payment is 7 and applying deliveries 3. The dispatcher takes 4%, reading requests 21%, and copying memory 10%.
 
 ## Forced failovers
 
