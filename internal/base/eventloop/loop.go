@@ -29,6 +29,8 @@ type Poller interface {
 	Add(connection net.Conn, socket *Socket) (Descriptor, error)
 	// Wait blocks until it can append to events. It fails after Close.
 	Wait(events []Event) ([]Event, error)
+	// PollAfter sleeps for delay, and then appends the events that there are. It fails after Close.
+	PollAfter(delay time.Duration, events []Event) ([]Event, error)
 	Close() error
 }
 
@@ -56,16 +58,17 @@ type Event struct {
 // Loop runs the tasks of its sockets. It is safe for concurrent use.
 type Loop struct {
 	poller         Poller
+	pacer          Pacer
 	workers        *Pool
 	tasks, polling sync.WaitGroup
 }
 
-// Start returns a running Loop, which owns poller.
-func Start(poller Poller) *Loop {
+// Start returns a running Loop, which owns poller. Without a pacer, it polls at each event.
+func Start(poller Poller, pacer Pacer) *Loop {
 	// The polling goroutine is a worker too. Go polls other sockets, such as
 	// those of replication, only on a processor that has nothing to run.
 	workerCount := max(1, runtime.GOMAXPROCS(0)*3/4-1)
-	l := &Loop{poller: poller, workers: NewPool(PoolOptions{MinWorkerCount: workerCount, MaxWorkerCount: workerCount})}
+	l := &Loop{poller: poller, pacer: pacer, workers: NewPool(PoolOptions{MinWorkerCount: workerCount, MaxWorkerCount: workerCount})}
 	l.workers.batchLength, l.workers.hasLanes = loopBatchLength, true
 	l.polling.Go(l.poll)
 	return l
@@ -99,14 +102,32 @@ func (l *Loop) Close() error {
 func (l *Loop) poll() {
 	var jobs []Job
 	var yielder wakeup.Yielder
-	for events, err := l.poller.Wait(nil); err == nil; events, err = l.poller.Wait(events[:0]) {
+	var interval time.Duration
+	for events, err := l.poller.Wait(nil); err == nil; {
+		polledAt := time.Now()
 		for _, event := range events {
 			jobs = event.Socket.appendReadyJobs(jobs, event)
 		}
-		l.workers.submitAndRunBatch(jobs)
+		var isBehind bool
+		if interval > 0 {
+			l.BeginHelp()
+			isBehind = l.workers.runAsHelper(jobs)
+		} else {
+			isBehind = l.workers.submitAndRunBatch(jobs)
+		}
+		if l.pacer != nil {
+			interval = l.pacer.EndPoll(isBehind)
+		}
 		clear(events)
 		clear(jobs)
 		jobs = jobs[:0]
-		yielder.YieldIfDue()
+		if delay := interval - time.Since(polledAt); delay > 0 {
+			events, err = l.poller.PollAfter(delay, events[:0])
+			yielder.Restart()
+		} else if yielder.YieldIfDue(); interval > 0 {
+			events, err = l.poller.PollAfter(0, events[:0])
+		} else {
+			events, err = l.poller.Wait(events[:0])
+		}
 	}
 }

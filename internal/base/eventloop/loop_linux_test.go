@@ -10,18 +10,23 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/base/wakeup"
 )
 
 // startLoop returns a function that connects over loopback to a new task.
 func startLoop(t *testing.T) (connect func(task func(*Socket)) *net.TCPConn) {
+	return startPacedLoop(t, nil)
+}
+
+func startPacedLoop(t *testing.T, pacer Pacer) (connect func(task func(*Socket)) *net.TCPConn) {
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 	poller, pollerErr := NewPoller()
 	if err := errors.Join(listenErr, pollerErr); err != nil {
 		t.Fatal(err)
 	}
-	loop := Start(poller)
+	loop := Start(poller, pacer)
 	t.Cleanup(func() {
 		if err := errors.Join(listener.Close(), loop.Close()); err != nil {
 			t.Error(err)
@@ -140,5 +145,29 @@ func TestResetDiscardsUnreadInput(t *testing.T) {
 	}
 	if err := <-results; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("err=%v, expected ECONNRESET", err)
+	}
+}
+
+type pacerFunc func(isBehind bool) time.Duration
+
+func (endPoll pacerFunc) EndPoll(isBehind bool) time.Duration { return endPoll(isBehind) }
+
+func TestPacedLoopTicksWithAndWithoutInput(t *testing.T) {
+	for _, interval := range []time.Duration{time.Nanosecond, 200 * time.Microsecond} {
+		t.Run(interval.String(), func(t *testing.T) {
+			ticked := wakeup.New()
+			connect := startPacedLoop(t, pacerFunc(func(bool) time.Duration { ticked.Notify(); return interval }))
+			client := connect(func(socket *Socket) { _ = echoInput(socket, func() {}) })
+			for index := range byte(50) {
+				echoed := make([]byte, 1)
+				_, writeErr := client.Write([]byte{index})
+				if _, err := client.Read(echoed); errors.Join(writeErr, err) != nil || echoed[0] != index {
+					t.Fatalf("echoed=%v with error=%v, expected %d", echoed, errors.Join(writeErr, err), index)
+				}
+				for range 3 {
+					<-ticked
+				}
+			}
+		})
 	}
 }

@@ -28,6 +28,9 @@ type epoll struct {
 	trigger    *os.File
 	rawTrigger syscall.RawConn
 	instance   int
+	// timer is a timerfd. Go's own timers round up to a millisecond in an idle process.
+	timer    *os.File
+	rawTimer syscall.RawConn
 	// received belongs to the caller of Wait.
 	received [maxEventCount]unix.EpollEvent
 
@@ -41,11 +44,15 @@ type epoll struct {
 func NewPoller() (Poller, error) {
 	trigger, triggerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	instance, instanceErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := cmp.Or(triggerErr, instanceErr, unix.SetNonblock(trigger, true),
+	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	err := cmp.Or(triggerErr, instanceErr, timerErr, unix.SetNonblock(trigger, true),
 		unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, instance, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
-	e := &epoll{trigger: os.NewFile(uintptr(trigger), "epoll"), instance: instance, sockets: make(map[int32]*Socket)}
+	e := &epoll{trigger: os.NewFile(uintptr(trigger), "epoll"), instance: instance, timer: os.NewFile(uintptr(timer), "timerfd"), sockets: make(map[int32]*Socket)}
 	if err == nil {
 		e.rawTrigger, err = e.trigger.SyscallConn()
+	}
+	if err == nil {
+		e.rawTimer, err = e.timer.SyscallConn()
 	}
 	if err != nil {
 		_ = e.Close() // It fails for whatever was not opened.
@@ -54,9 +61,9 @@ func NewPoller() (Poller, error) {
 	return e, nil
 }
 
-// Close relies on os.File.Close to wait for a concurrent Wait.
+// Close relies on os.File.Close to wait for a concurrent Wait or PollAfter.
 func (e *epoll) Close() error {
-	return errors.Join(e.trigger.Close(), unix.Close(e.instance))
+	return errors.Join(e.trigger.Close(), e.timer.Close(), unix.Close(e.instance))
 }
 
 // Add keeps only a duplicate of the file descriptor, so that input does not wake Go's poller too.
@@ -91,9 +98,26 @@ func (e *epoll) register(socket *Socket) (key int32) {
 
 func (e *epoll) Wait(events []Event) ([]Event, error) {
 	count, err := e.receiveEvents()
-	if err != nil {
-		return events, err
-	}
+	return e.appendEvents(events, count), err
+}
+
+// PollAfter never reads the timer, because setting it clears it.
+func (e *epoll) PollAfter(delay time.Duration, events []Event) ([]Event, error) {
+	count, isDue := 0, delay <= 0
+	err := e.rawTimer.Read(func(timer uintptr) (isDone bool) {
+		if isDue {
+			count = e.pollInstance(e.instance)
+			return true
+		}
+		isDue = true
+		_ = unix.TimerfdSettime(int(timer), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil) // Its arguments are valid.
+		return false
+	})
+	return e.appendEvents(events, count), err
+}
+
+// appendEvents converts the first count elements of received.
+func (e *epoll) appendEvents(events []Event, count int) []Event {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, event := range e.received[:count] {
@@ -105,7 +129,7 @@ func (e *epoll) Wait(events []Event) ([]Event, error) {
 			})
 		}
 	}
-	return events, nil
+	return events
 }
 
 // receiveEvents fills received. Only an invalid argument could make one of its system calls fail.

@@ -42,6 +42,8 @@ type Pool struct {
 	mutex                    sync.Mutex
 	queue                    laneQueue
 	workerCount, workerLimit int
+	// helperCount counts the goroutines between Loop.BeginHelp and its end.
+	helperCount int
 	// isStartingWorker is set until the newest worker takes its first batch.
 	isStartingWorker, isAdjusting bool
 }
@@ -71,18 +73,20 @@ func (p *Pool) Resume() {
 	p.startWorkerAndUnlock()
 }
 
-// submitAndRunBatch queues jobs, and runs the oldest batch on the caller's goroutine.
-func (p *Pool) submitAndRunBatch(jobs []Job) {
+// submitAndRunBatch queues jobs, and runs the oldest batch on the caller's goroutine. It reports whether that was not all.
+func (p *Pool) submitAndRunBatch(jobs []Job) (isBehind bool) {
 	var buffer [loopBatchLength]Job
 	p.mutex.Lock()
 	for _, job := range jobs {
 		p.addLocked(job)
 	}
 	batch := p.removeBatch(buffer[:])
+	isBehind = p.queue.length > 0
 	p.startWorkerAndUnlock()
 	for _, job := range batch {
 		job.Run()
 	}
+	return isBehind
 }
 
 func (p *Pool) hasRunnableJob() bool {
@@ -92,7 +96,8 @@ func (p *Pool) hasRunnableJob() bool {
 // startWorkerAndUnlock starts workers one at a time, each from the one before. Only
 // a full batch is worth waking another thread.
 func (p *Pool) startWorkerAndUnlock() {
-	needsWorker := p.hasRunnableJob() && !p.isStartingWorker && (p.workerCount == 0 || p.queue.length >= p.batchLength)
+	needsWorker := p.hasRunnableJob() && !p.isStartingWorker && (p.workerCount == 0 || p.queue.length >= p.batchLength) &&
+		(p.helperCount == 0 || p.queue.length >= maxHelperBacklog)
 	shouldStart := needsWorker && p.workerCount < p.workerLimit
 	if shouldStart {
 		p.workerCount, p.isStartingWorker = p.workerCount+1, true

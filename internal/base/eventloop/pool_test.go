@@ -61,3 +61,25 @@ func TestPausedPoolStartsNoJob(t *testing.T) {
 		}
 	})
 }
+
+func TestHelperStartsWorkerOnlyForBacklogOrSlowJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			jobCount                 int
+			jobDuration              time.Duration
+			isHeldBack, isLeftBehind bool
+		}{{maxHelperBacklog - 1, 0, true, false}, {maxHelperBacklog, 0, false, false}, {maxHelperBacklog - 1, maxHelpDuration, true, true}} {
+			var runCount atomic.Int64
+			loop := &Loop{workers: NewPool(PoolOptions{MinWorkerCount: 1, MaxWorkerCount: 1})}
+			loop.BeginHelp()
+			for range c.jobCount {
+				loop.Submit(jobFunc(func() { runCount.Add(1); time.Sleep(c.jobDuration) }))
+			}
+			synctest.Wait()
+			isHeldBack, isLeftBehind := runCount.Load() == 0, loop.workers.runAsHelper(nil)
+			if time.Sleep(time.Second); isHeldBack != c.isHeldBack || isLeftBehind != c.isLeftBehind || runCount.Load() != int64(c.jobCount) {
+				t.Errorf("is_held_back=%t, is_left_behind=%t and run_count=%d, expected %+v", isHeldBack, isLeftBehind, runCount.Load(), c)
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/eventloop/eventlooptest"
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command/commandtest"
@@ -46,9 +48,10 @@ const (
 type fixture struct {
 	refusesSessions bool
 	*routingtest.Cluster
-	t       *testing.T
-	sockets chan net.Conn
-	stop    context.CancelFunc
+	t         *testing.T
+	sockets   chan net.Conn
+	stop      context.CancelFunc
+	tickCount atomic.Int64
 
 	mutex         sync.Mutex
 	store         *commandtest.Store
@@ -86,14 +89,24 @@ func (f *fixture) wrapHandler(answer func(address string, command []string, hand
 func (f *fixture) startGateway(options Options, identity routing.Identity) (wait func() error) {
 	ctx, stop := context.WithCancel(f.t.Context())
 	f.stop, options.Logger = stop, slog.New(slog.DiscardHandler)
-	options.Cluster = routing.NewCluster(&routing.Dialer{Dial: f.Dial}, []string{"voter1:1"}, identity)
+	options.Cluster = routing.NewCluster(&routing.Dialer{Dial: f.dialNode}, []string{"voter1:1"}, identity)
 	var serving errgroup.Group
 	poller, _ := eventlooptest.NewPoller() // It cannot fail.
+	poller = countingPoller{poller, &f.tickCount}
 	listening, closeListener := context.WithCancel(ctx)
 	serving.Go(func() error { return serve(ctx, pipeListener{listening, closeListener, f.sockets}, poller, options) })
 	f.t.Cleanup(func() { _ = serving.Wait(); options.Cluster.Close() })
 	synctest.Wait()
 	return serving.Wait
+}
+
+// dialNode returns the kind of connection that the gateway's command uses.
+func (f *fixture) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := f.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return network.NewSocket(connection), nil
 }
 
 type pipeListener struct {

@@ -99,17 +99,19 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 	defer checking.Wait()
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	flusher := new(routing.Flusher)
 	g := &gateway{shares: newShareTable(),
 		Options:       options,
 		logLimiter:    rate.Sometimes{Interval: time.Second},
-		loop:          eventloop.Start(poller),
+		loop:          eventloop.Start(poller, flusher),
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
 	defer g.loop.Close()
+	flusher.Loop = g.loop
 	g.memory = frontend.NewMemory(frontend.MemoryOptions{
 		Size: cmp.Or(options.BufferSize, DefaultBufferSize), GuaranteedSize: guaranteedSize, OnEviction: g.reportEviction,
 	})
-	g.upstreams = newUpstreamPool(lifetime, options.Cluster, g.memory)
+	g.upstreams = newUpstreamPool(lifetime, options.Cluster, g.memory, flusher)
 	checking.Go(func() { scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts) })
 	services, ctx := errgroup.WithContext(ctx)
 	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,5 +83,38 @@ func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
 		if refusedCount.Load() == 0 || paidCount.Load() < 4000 {
 			t.Errorf("paid_count=%d and refused_count=%d, expected at least 4000 and 1", paidCount.Load(), refusedCount.Load())
 		}
+	})
+}
+
+// The first payment is the limit in docs/guarantees.md, "Order after a refusal". The second states its dependency.
+func TestRequestAfterRefusalIsDeclinedOnlyWithoutCondition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isOverloaded atomic.Bool
+		f := newFixture(t)
+		f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+			if command[0] == "TRANSFER" && isOverloaded.Swap(false) {
+				return string(routing.EncodeError(errorcode.FormatOverload("test")))
+			}
+			return handle(address, command)
+		})
+		f.startGateway(Options{}, routing.Identity{})
+		client := f.connect()
+		client.expectReplies("MSET {a}1 10 {a}2 0 {a}3 0", "+OK")
+		const deposit, plain = "TRANSFER {a}deposit {a}1 {a}2 10", "TRANSFER {a}plain {a}2 {a}3 10"
+		formatConditional := func(requestID string) string {
+			return fmt.Sprintf("ATOMIC {a} %d %s MEMBEREQ {a}deposit status ok DO 5 TRANSFER {a}conditional {a}2 {a}3 10", time.Now().UnixMilli(), requestID)
+		}
+
+		isOverloaded.Store(true)
+		client.send(deposit)
+		time.Sleep(burstDuration)
+		replies := client.send(plain + ";" + formatConditional("first")).readReplies(3)
+		if !regexp.MustCompile(`^-UNCERTAIN cause=overload .* -INSUFFICIENT .* -CONDITION `).MatchString(replies) {
+			t.Fatalf("replies=%q, expected a refusal, a decline and a false condition", replies)
+		}
+		client.expectReplies(deposit, "*2 $2 ok")
+		client.expectReplies(plain, "-INSUFFICIENT")
+		client.expectReplies(formatConditional("second"), "*3 $2 ok")
+		client.expectReplies("MGET {a}1 {a}2 {a}3", "*3 $1 0 $1 0 $2 10")
 	})
 }

@@ -121,6 +121,7 @@ type upstreamPool struct {
 	ctx          context.Context
 	cluster      *routing.Cluster
 	memory       *frontend.Memory
+	flusher      *routing.Flusher
 	retiredCount atomic.Int32
 
 	// keylessShard is asked first for the commands of a handshake.
@@ -132,8 +133,8 @@ type upstreamPool struct {
 	shared map[upstreamKey]*upstream
 }
 
-func newUpstreamPool(ctx context.Context, cluster *routing.Cluster, memory *frontend.Memory) *upstreamPool {
-	p := &upstreamPool{ctx: ctx, cluster: cluster, memory: memory, shared: map[upstreamKey]*upstream{}}
+func newUpstreamPool(ctx context.Context, cluster *routing.Cluster, memory *frontend.Memory, flusher *routing.Flusher) *upstreamPool {
+	p := &upstreamPool{ctx: ctx, cluster: cluster, memory: memory, flusher: flusher, shared: map[upstreamKey]*upstream{}}
 	cluster.OnSplit = p.prepareSplit
 	return p
 }
@@ -163,6 +164,7 @@ func (p *upstreamPool) open(key upstreamKey) *upstream {
 	opened := &upstream{upstreamKey: key, close: cancel, memory: p.memory}
 	options := routing.StreamOptions{Identity: key.identity.Value(), HasStandby: key.class != classDedicated, WriteInterval: routing.BatchingInterval, Memory: opened}
 	if options.HasStandby {
+		options.Flusher = p.flusher
 		opened.acquire()
 		context.AfterFunc(ctx, func() { p.retiredCount.Add(-1) })
 	}

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -27,6 +28,14 @@ type Memory interface {
 	Reserve(size int) (release func())
 }
 
+// bufferedSocket is a network.Socket, on whose package the Go client does not depend.
+type bufferedSocket interface {
+	BufferWrites()
+	UnsentSize() int
+	StartFlush()
+	Flush() error
+}
+
 // link is a stream's connection to one voter.
 type link struct {
 	// ctx ends with the cause of the connection's failure.
@@ -35,7 +44,9 @@ type link struct {
 	// opened is closed once socket is set.
 	opened chan struct{}
 	socket net.Conn
-	shard  *Shard
+	// buffered is the layer below socket if that buffers the writes, and otherwise nil.
+	buffered bufferedSocket
+	shard    *Shard
 	// The queue's mutex guards clock once opened is closed.
 	clock nodeClock
 
@@ -43,6 +54,9 @@ type link struct {
 	queue           *queue
 	memory          Memory
 	responseTimeout time.Duration
+	flusher         *Flusher
+	// isHelping is set from BeginHelp of the flusher's loop until EndHelp.
+	isHelping bool
 	// unfinishedSize counts the bytes read since the last complete reply.
 	unfinishedSize int
 	// releaseCharge is nil unless memory holds a charge for them.
@@ -52,6 +66,7 @@ type link struct {
 // readReplies passes replies to the queue until the link fails.
 func (l *link) readReplies() (err error) {
 	const usualReplySize = 48
+	defer l.endHelp()
 	for reader := resp.NewReader(l); err == nil; {
 		var reply []byte
 		if reply, err = reader.ReadReply(make([]byte, 0, usualReplySize)); err == nil {
@@ -65,15 +80,52 @@ func (l *link) readReplies() (err error) {
 	return err
 }
 
+// write returns once the kernel has taken batch.
 func (l *link) write(batch []byte) error {
+	if err := l.startWrite(batch); err != nil || l.buffered == nil {
+		return err
+	}
+	return l.buffered.Flush()
+}
+
+// startWrite blocks only if the link is not buffered.
+func (l *link) startWrite(batch []byte) error {
 	l.shard.recordRequest()
 	_, err := l.socket.Write(batch)
+	if l.buffered != nil {
+		l.buffered.StartFlush()
+	}
 	return err
+}
+
+// bufferWrites has no effect unless Dialer.Dial has returned a bufferedSocket.
+func (l *link) bufferWrites() {
+	for layer := l.socket; ; {
+		switch typed := layer.(type) {
+		case bufferedSocket:
+			l.buffered = typed
+			typed.BufferWrites()
+			return
+		case *tls.Conn:
+			layer = typed.NetConn()
+		case *boundSocket:
+			layer = typed.Conn
+		default:
+			return
+		}
+	}
+}
+
+func (l *link) endHelp() {
+	if l.isHelping {
+		l.isHelping = false
+		l.flusher.Loop.EndHelp()
+	}
 }
 
 // Read fails once the node has owed a reply and been silent for responseTimeout.
 func (l *link) Read(buffer []byte) (int, error) {
-	if l.memory != nil && l.releaseCharge == nil {
+	if l.endHelp(); l.memory != nil && l.releaseCharge == nil {
 		if l.memory.WaitForCapacity(l.ctx); l.unfinishedSize >= largeReplySize {
 			l.releaseCharge = l.memory.Reserve(largeReplyCharge)
 		}
@@ -83,6 +135,9 @@ func (l *link) Read(buffer []byte) (int, error) {
 		count, err := l.socket.Read(buffer)
 		if count > 0 {
 			l.shard.recordReply()
+			if l.isHelping = l.flusher != nil && l.flusher.isTicking.Load(); l.isHelping {
+				l.flusher.Loop.BeginHelp()
+			}
 		}
 		if l.unfinishedSize += count; count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
@@ -113,12 +168,15 @@ func (s *linkSet) getLink(address string) *link {
 	if existing := s.byAddress[address]; existing != nil && existing.ctx.Err() == nil {
 		return existing
 	}
-	l := &link{opened: make(chan struct{}), shard: s.shard, queue: s.queue, memory: s.options.Memory, responseTimeout: s.shard.dialer.getResponseTimeout()}
+	l := &link{opened: make(chan struct{}), shard: s.shard, queue: s.queue, memory: s.options.Memory, flusher: s.options.Flusher, responseTimeout: s.shard.dialer.getResponseTimeout()}
 	l.ctx, l.close = context.WithCancelCause(s.ctx)
 	s.byAddress[address] = l
 	go func() {
 		var err error
 		if l.socket, l.clock, err = s.shard.dialer.connectWithClock(l.ctx, address, s.options.Identity, "deferred"); err == nil {
+			if l.flusher != nil {
+				l.bufferWrites()
+			}
 			close(l.opened)
 			err = l.readReplies()
 		}

@@ -485,6 +485,9 @@ func (q *queue) getWaitingSince(source *link) time.Time {
 func (q *queue) countInFlight() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.attempt == nil {
+		return 0
+	}
 	return q.attempt.sentCount - q.attempt.answeredCount
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -48,6 +50,8 @@ type StreamOptions struct {
 	WriteInterval time.Duration
 	// Memory may be nil.
 	Memory Memory
+	// Flusher may be nil. It suits a stream of small requests.
+	Flusher *Flusher
 }
 
 // Stream executes requests on a shard's primary, once each and in the order of submission.
@@ -65,6 +69,11 @@ type Stream struct {
 	writeInterval time.Duration
 	queue         queue
 	links         linkSet
+	// writeMutex is held from the choice of a batch until its write. It guards writable, the link of the running attempt, or nil.
+	writeMutex sync.Mutex
+	writable   *link
+	// isListed is set while the stream is in the list of its Flusher.
+	isListed atomic.Bool
 	// slotMaps has the shard's slots at the stream's start, and after each split. The queue's mutex guards it and children.
 	slotMaps []*hashslot.Map
 	children map[int]*childStream
@@ -94,7 +103,10 @@ func (s *Stream) Submit(requests ...*Request) {
 }
 
 func (s *Stream) notifyAdded() {
-	if s.queue.changed.Notify(); s.ctx.Err() != nil {
+	if flusher := s.links.options.Flusher; flusher == nil || !flusher.deferWrite(s) {
+		s.queue.changed.Notify()
+	}
+	if s.ctx.Err() != nil {
 		go s.abandonAll()
 	}
 }
@@ -241,10 +253,12 @@ func (s *Stream) runAttempt(route *route, hasFailed bool) error {
 }
 
 func (s *Stream) writeRequests(primary *link) error {
+	s.setWritable(primary)
+	defer s.setWritable(nil)
 	var batch []byte
 	for primary.ctx.Err() == nil {
 		var err error
-		if batch, err = s.queue.appendUnsent(batch[:0]); err != nil {
+		if batch, err = s.sendBatch(primary, batch[:0]); err != nil {
 			return err
 		}
 		if len(batch) == 0 {
@@ -253,8 +267,6 @@ func (s *Stream) writeRequests(primary *link) error {
 				runtime.Gosched() // Callers that are ready to run add their requests to this batch.
 			case <-primary.ctx.Done():
 			}
-		} else if err := primary.write(batch); err != nil {
-			primary.close(err)
 		} else if s.writeInterval > 0 && len(batch) < maxBatchSize && s.queue.countInFlight() >= minPacedCount {
 			wakeup.Sleep(primary.ctx, s.writeInterval)
 		}
@@ -263,4 +275,23 @@ func (s *Stream) writeRequests(primary *link) error {
 		}
 	}
 	return context.Cause(primary.ctx)
+}
+
+func (s *Stream) setWritable(primary *link) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.writable = primary
+}
+
+// sendBatch writes the next requests, and returns them in buffer. An error ends the attempt.
+func (s *Stream) sendBatch(primary *link, buffer []byte) ([]byte, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	batch, err := s.queue.appendUnsent(buffer)
+	if len(batch) > 0 {
+		if err := primary.write(batch); err != nil {
+			primary.close(err)
+		}
+	}
+	return batch, err
 }

@@ -167,7 +167,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("start the event loop for clients: %w", err)
 	}
 	s.forwarder.ctx = ctx
-	loop := eventloop.Start(poller)
+	loop := eventloop.Start(poller, nil)
 	defer loop.Close()
 	bounded := boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}
 	return network.Serve(ctx, bounded, s.options.Logger, func(ctx context.Context, accepted net.Conn) {

@@ -46,6 +46,19 @@ func (p *poller) Wait(events []eventloop.Event) ([]eventloop.Event, error) {
 	}
 }
 
+func (p *poller) PollAfter(delay time.Duration, events []eventloop.Event) ([]eventloop.Event, error) {
+	for time.Sleep(delay); ; {
+		select {
+		case event := <-p.events:
+			events = append(events, event)
+		case <-p.closed:
+			return events, net.ErrClosed
+		default:
+			return events, nil
+		}
+	}
+}
+
 func (p *poller) Close() error {
 	close(p.closed)
 	return nil
