@@ -68,7 +68,6 @@ to rank them. At 20,000 unpipelined payments/s the primary took 0.99, 1.23 and 1
 
 ## Limits
 
-- **Order.** A pipeline whose first request is refused, and a client that has seen the refusal and sends its next request, put the same bytes on the wire. A server
-  must execute the second at some time, and so executes the first if it is slow enough. Only `CASCADE.RESUME` tells them apart. Closing the connection does not help: libraries then send the unanswered rest again.
+- A later request [can overtake a refused one](write-contract.md#order-after-a-refusal).
 - A bulk load and an overloaded service also look alike. One connection is taken for the first, and several for the second.
 - Reads of old payments were measured with their files in memory. The turns at the disk have only a simulated test.

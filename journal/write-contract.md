@@ -49,6 +49,22 @@ checks the version. And a numbered request is checked only after its stored repl
 - The first version did not store the refusal of an `issued_at_ms` in the future. A tester (a model) got `ERR` at 602 s ahead, and a payment from the same bytes 3 s later. That refusal is now stored, as is the one for format version 4.
   Such a record stays until its own time has passed. `UNCERTAIN` would have left nothing behind, but tells a program with a wrong unit of time to retry for ever.
 
+## Order after a refusal
+
+A client sends a deposit D, and later a payment P that spends it. D is refused, P executes and is declined for good, and then the retry of D pays. Can a server prevent that?
+
+Take two clients that send the same bytes at the same times. The first has not read the refusal, and means P to follow D. The second has read it, and has dropped D or left it to another connection
+of its pool; its P is independent. Reading a socket sends nothing, so the server treats both alike. The second repeats P after every refusal, and is owed a result at some time although D never returns.
+The first, if it does not read for that long or its library repeats P by itself, gets the same result. Only a request that states its dependency, or a client that acknowledges refusals as `CASCADE.RESUME` does, tells them apart.
+That holds for every cause of a refusal. The history stays linearizable, because D has no final reply and is concurrent with P.
+
+| Option | Verdict |
+|---|---|
+| Store no decline while the connection has an unrepeated refused write | A pool repeats D elsewhere, and the connection then never declines again. It also covers only one direction: if D and P debit one account that can afford one of them, P is paid and the retry of D is declined. |
+| Refuse every write until D is repeated on the connection | The same pool loses the connection for good. |
+| Close the connection at the refusal | Libraries send the unanswered rest on a new one, before the application repeats D. |
+| **Refuse the next 250 ms too, and let a condition state the dependency** | Kept. `TestRequestAfterRefusalIsDeclinedOnlyWithoutCondition` has both cases. |
+
 ## What stays
 
 - `SETNX` and `SET NX` keep their replies, so the re-send of one that created its key reports that the key exists. Refusing that case would break every program that opens accounts idempotently.
