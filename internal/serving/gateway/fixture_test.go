@@ -48,10 +48,12 @@ const (
 type fixture struct {
 	refusesSessions bool
 	*routingtest.Cluster
-	t         *testing.T
-	sockets   chan net.Conn
-	stop      context.CancelFunc
-	tickCount atomic.Int64
+	t       *testing.T
+	sockets chan net.Conn
+	stop    context.CancelFunc
+	// wrapConnection, unless nil, wraps each connection to a node.
+	wrapConnection func(net.Conn) net.Conn
+	tickCount      atomic.Int64
 
 	mutex         sync.Mutex
 	store         *commandtest.Store
@@ -105,6 +107,9 @@ func (f *fixture) dialNode(ctx context.Context, address string) (net.Conn, error
 	connection, err := f.Dial(ctx, address)
 	if err != nil {
 		return nil, err
+	}
+	if f.wrapConnection != nil {
+		connection = f.wrapConnection(connection)
 	}
 	return network.NewSocket(connection), nil
 }

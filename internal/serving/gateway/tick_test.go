@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,8 +28,9 @@ func (p countingPoller) PollAfter(delay time.Duration, events []eventloop.Event)
 }
 
 // newSlowFixture has nodes that take delay for each command of that name.
-func newSlowFixture(t *testing.T, commandName string, delay time.Duration) *fixture {
+func newSlowFixture(t *testing.T, commandName string, delay time.Duration, wrapConnection func(net.Conn) net.Conn) *fixture {
 	f := newFixture(t)
+	f.wrapConnection = wrapConnection
 	f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
 		if command[0] == commandName {
 			time.Sleep(delay)
@@ -41,7 +44,7 @@ func newSlowFixture(t *testing.T, commandName string, delay time.Duration) *fixt
 func TestTicksKeepTheOrderThroughFailoversAndEndWithTheLoad(t *testing.T) {
 	const clientCount, paymentCount, faultInterval = 32, 60, 400
 	synctest.Test(t, func(t *testing.T) {
-		f := newSlowFixture(t, "TRANSFER", 100*time.Microsecond)
+		f := newSlowFixture(t, "TRANSFER", 100*time.Microsecond, nil)
 		faults, executedCount := []fault{faultCloseAfterCommit, faultSilentAfterCommit, faultUncertainBeforeCommit, faultRefuse}, 0
 		f.setFaults(func([]string) (selected fault) {
 			if executedCount++; executedCount%faultInterval == 0 && len(faults) > 0 {
@@ -77,22 +80,45 @@ func TestTicksKeepTheOrderThroughFailoversAndEndWithTheLoad(t *testing.T) {
 	})
 }
 
-func TestNodeThatDoesNotReadBlocksNoTick(t *testing.T) {
-	const stallDuration = 200 * time.Millisecond
+// stallingConnection takes delay for a write that contains marker, as a full socket does.
+type stallingConnection struct {
+	net.Conn
+	marker []byte
+	delay  time.Duration
+}
+
+func (c stallingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(data, c.marker) {
+		time.Sleep(c.delay)
+	}
+	return c.Conn.Write(data)
+}
+
+func TestFullSocketOfNodeBlocksNoTick(t *testing.T) {
+	const stallDuration, inFlightCount, roundCount = 100 * time.Millisecond, 20, 10
 	synctest.Test(t, func(t *testing.T) {
-		f := newSlowFixture(t, "STRLEN", stallDuration)
+		f := newSlowFixture(t, "STRLEN", stallDuration, func(connection net.Conn) net.Conn {
+			return stallingConnection{connection, []byte("{a}stall"), stallDuration}
+		})
 		stalled, other := f.connect(), f.connect()
 		stalled.expectReplies("EXISTS a;EXISTS b", ":0 :0")
-		stalled.send("STRLEN a" + strings.Repeat(";EXISTS a", 19))
-		for range 10 {
-			stalled.send("EXISTS a")
+		time.Sleep(time.Second)
+		stalled.send("STRLEN a" + strings.Repeat(";EXISTS a", inFlightCount-2))
+		time.Sleep(stallDuration / 10)
+		f.tickCount.Store(0)
+		stalled.send("EXISTS a") // Its poll finds the others in flight.
+		if synctest.Wait(); f.tickCount.Load() == 0 {
+			t.Fatalf("no tick has begun with in_flight_count=%d", inFlightCount)
+		}
+		for range roundCount {
 			startedAt := time.Now()
+			stalled.send("EXISTS {a}stall")
 			if other.expectReplies("EXISTS b", ":0"); time.Since(startedAt) > 2*routing.BatchingInterval {
 				t.Fatalf("a read of another shard took duration=%v", time.Since(startedAt))
 			}
 		}
-		if replies := stalled.readReplies(30); strings.Count(replies, ":0") != 30 || f.tickCount.Load() < 5 {
-			t.Errorf("replies=%q after tick_count=%d, expected 30 zeros and at least 5 ticks", replies, f.tickCount.Load())
+		if replies := stalled.readReplies(inFlightCount + roundCount); strings.Count(replies, ":0") != inFlightCount+roundCount {
+			t.Errorf("replies=%q, expected zero_count=%d", replies, inFlightCount+roundCount)
 		}
 	})
 }

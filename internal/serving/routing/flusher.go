@@ -58,7 +58,7 @@ func (f *Flusher) EndPoll(isBehind bool) time.Duration {
 	return 0
 }
 
-// visitListed empties the list, and counts the unfinished requests of its streams.
+// visitListed empties the list, and counts the requests in flight on its streams.
 func (f *Flusher) visitListed(shouldSend bool) (requestCount int) {
 	f.mutex.Lock()
 	streams := f.listed
