@@ -38,6 +38,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The processor time of replication](replication-io.md)
 - [An event loop for client connections](event-loop.md)
 - [Go's monitor thread, and the gateway's processor time](monitor-thread.md)
+- [A gateway that ticks on one thread](gateway-ticks.md)
 - [The primary's serving pipeline](serving-pipeline.md)
 - [Thousands of connections with one payment each](unpipelined-requests.md)
 - [Large requests beside payments](large-requests.md)

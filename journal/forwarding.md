@@ -73,7 +73,7 @@ gradually, because go-redis reloads its slots after that too.
 
 ## A stop on a starved machine
 
-With six clusters on two cores of a busy machine, `TestStoppingPrimaryForwardsAndThenRedirects` failed in 4 of 20 runs, and in none of 6 with four clusters on four cores. No reply was wrong.
+With six clusters on two cores of a busy machine, `TestStoppingPrimaryForwardsAndThenRedirects` failed in 4 of 24 runs, and in none of 8 with up to four clusters on four cores. No reply was wrong.
 Three runs ended in a closed connection or in `UNCERTAIN ... context canceled`, so the node was exiting while its client still used it. It takes 200 ms without a request for the departure of its clients,
 and a pause of either process looks the same. In the fourth, the node answered `UNCERTAIN` for a write in flight at its handover. Waiting until each connection has had `MOVED` would need no
 timeout, but one idle connection of a pool would then delay every stop by 8 s. It was not built.

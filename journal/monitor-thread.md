@@ -40,5 +40,5 @@ Each change by itself, with a generator in C that sent 20,000 payments/s over 4,
 
 With go-redis on a quieter machine, both changes together took it from 62, 55 and 54 µs to 44, 44 and 45, which includes its start and its clients' logins. The p99 was 11.6, 8.8 and 7.4 ms before, and 8.1, 7.6 and 7.8 after.
 
-**The target of 18 µs is missed.** What remains is the reply's `sendto` (27%), Go's scheduler (25%), reading and parsing (24%), and the node's connection (14%).
+[Ticks](gateway-ticks.md) came next. What remained before them was the reply's `sendto` (27%), Go's scheduler (25%), reading and parsing (24%), and the node's connection (14%).
 One thread removes most of the scheduler, but worsens the p99, and would lengthen the backlog after a failover. [streaming-gateway.md](streaming-gateway.md#processor-time) has the earlier attempts to poll less often.
