@@ -17,8 +17,8 @@ const (
 	AbortSplitPath = "/v1/split/abort"
 )
 
-// maxReadyLagMs is the highest NodeStatus.LagMs of a child's voter that follows its source closely. The lag of an idle node varies by a heartbeat interval.
-const maxReadyLagMs = 150
+// readyLagMarginMs is what NodeStatus.LagMs of a child's voter may have beyond the time of the source's commits. The lag of an idle node varies by a heartbeat interval.
+const readyLagMarginMs = 150
 
 // Fork asks the source's primary to give the slots of request to the child. After an error the fork may still happen, until a result is returned.
 func (c *Client) Fork(ctx context.Context, address string, request split.Split) (split.Result, error) {
@@ -31,8 +31,10 @@ func (c *Client) AbortSplit(ctx context.Context, address string, request split.S
 }
 
 // CheckSplitReadiness returns an error unless the child of request would elect and commit at once after the fork.
-// statuses are recent ones of the child's nodes that have answered.
-func CheckSplitReadiness(request split.Split, statuses []NodeStatus) error {
+// statuses are recent ones of the child's nodes that have answered. sourceLagMs is the lowest LagMs of the source's other voters.
+func CheckSplitReadiness(request split.Split, statuses []NodeStatus, sourceLagMs float64) error {
+	// A lag includes one or two of the source's commits, and the link that those wait for.
+	maxLagMs := readyLagMarginMs + 3*sourceLagMs
 	var membership durability.Membership
 	var ready []NodeStatus
 	for _, status := range statuses {
@@ -41,7 +43,7 @@ func CheckSplitReadiness(request split.Split, statuses []NodeStatus) error {
 			continue
 		}
 		membership.Current = election.Origin.Configuration
-		if status.Parent != "" && status.HasCaughtUp() && status.LagMs <= maxReadyLagMs && status.ClientError == "" && !status.IsSyncStalled {
+		if status.Parent != "" && status.HasCaughtUp() && status.LagMs <= maxLagMs && status.ClientError == "" && !status.IsSyncStalled {
 			ready = append(ready, status)
 		}
 	}
@@ -57,7 +59,7 @@ func CheckSplitReadiness(request split.Split, statuses []NodeStatus) error {
 	committing.IsPrimaryOptional = true // It has no primary yet.
 	if !membership.IsWonBy(isReady) || !committing.IsSatisfied(isReady) {
 		missing := slices.DeleteFunc(slices.Clone(membership.Current.AckSet), isReady)
-		return fmt.Errorf("voters=%v of shard=%d have not caught up with shard=%d", durability.ListIDs(missing), request.Child, request.Source)
+		return fmt.Errorf("voters=%v of shard=%d have not caught up with shard=%d, to within lag=%.0fms", durability.ListIDs(missing), request.Child, request.Source, maxLagMs)
 	}
 	return nil
 }

@@ -9,6 +9,22 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
+func TestSplitForksWhileCommitsAreSlow(t *testing.T) {
+	view := newReadySplit(t).withPhase(topology.SplitForking)
+	setLag := func(s Shard, lagMs float64) Shard {
+		for id := range s.Health {
+			s = changeHealth(s, id, func(health *Health) { health.Status.LagMs = lagMs })
+		}
+		return s
+	}
+	view.Child = setLag(view.Child, 400)
+	for sourceLagMs, expected := range map[float64]bool{5: false, 200: true} {
+		if view.Source = setLag(view.Source, sourceLagMs); view.Advance().IsFork != expected {
+			t.Errorf("source_lag_ms=%v: action=%+v; expected a fork: %t", sourceLagMs, view.Advance(), expected)
+		}
+	}
+}
+
 func TestChildIsNotRecoveredByUncommittedFork(t *testing.T) {
 	view := newReadySplit(t).withPhase(topology.SplitForking)
 	source := setCondition(view.Source, Down, view.Source.Record.Primary)

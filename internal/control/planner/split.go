@@ -152,7 +152,7 @@ func (v SplitView) describePendingCopy() string {
 			statuses = append(statuses, health.Status)
 		}
 	}
-	if err := cmp.Or(nodeapi.CheckSplitReadiness(child.Layout.Split.Split, statuses), v.Source.checkClientsFollowSplits()); err != nil {
+	if err := cmp.Or(nodeapi.CheckSplitReadiness(child.Layout.Split.Split, statuses, v.Source.findLowestVoterLag()), v.Source.checkClientsFollowSplits()); err != nil {
 		return "waiting to fork: " + err.Error()
 	}
 	return ""
@@ -172,6 +172,20 @@ func (s Shard) describeCopy(id string) string {
 	default:
 		return fmt.Sprintf("%s is %s", id, health.Status.State)
 	}
+}
+
+// findLowestVoterLag returns the lowest LagMs of the voters that stream from the primary, or 0.
+func (s Shard) findLowestVoterLag() float64 {
+	var lags []float64
+	for _, voter := range s.selectNodes(isVoter) {
+		if health := s.Health[voter.ID]; health.Reachable && health.Status.State == shard.StateStreaming {
+			lags = append(lags, health.Status.LagMs)
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	return slices.Min(lags)
 }
 
 // checkClientsFollowSplits refuses while a client is connected that would fail on the moved slots.

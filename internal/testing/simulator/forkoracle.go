@@ -157,13 +157,15 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 	return ends
 }
 
-// isSharedFrame reports whether the source of a child that has been forced to fail over has committed position, before any fork.
+// isSharedFrame reports whether p, after a forced failover that has committed nothing yet, may take position from the other
+// side of a split: the source has committed it before the fork.
 func (c *checker) isSharedFrame(p *process, position gtid.Position) bool {
-	if !c.hasSplits() || c.clusterShard.creation == nil {
-		return false
-	}
-	return p.getOriginEpoch() > c.clusterShard.creation.request.ChildEpoch && c.findBranch(p.getOriginEpoch()).commitEpoch == 0 &&
-		c.branches[0].contains(position) && position.Epoch < c.clusterShard.creation.request.ChildEpoch
+	origin := p.getOriginEpoch()
+	return c.hasSplits() && !origin.IsForked() && c.findBranch(origin).commitEpoch == 0 && slices.ContainsFunc(c.clusterShard.cluster.splits, func(sp *splitter) bool {
+		generation := sp.request.ChildEpoch.Generation()
+		return sp.findOtherSide(c.simulation) != c.simulation && origin.Generation() >= generation && position.Epoch.Generation() < generation &&
+			sp.child.checker.branches[0].contains(position)
+	})
 }
 
 // checkSplitProgress checks what a node of a cluster publishes about splits.
