@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -66,14 +67,39 @@ func (h *Host) newFetchOptions(listDonors func() []string) (snapshot.FetchOption
 			return urls
 		},
 		IsDistant: func(url string) bool {
-			return h.getRole() == shard.RoleReader && slices.ContainsFunc(append(h.listOtherMembers(), h.listSourceNodes()...), func(member topology.NodeSpec) bool {
-				return h.Network.URL(member.AdminAddress) == url && member.Region != h.spec.Region
-			})
+			region := h.findDonorRegion(url)
+			return h.getRole() == shard.RoleReader && region != "" && region != h.spec.Region
 		},
+		IsPaced: h.mustPaceSnapshot(), IsNearby: func(url string) bool { return h.findDonorRegion(url) == h.spec.Region },
 		OpenStorage: func(directory string) (*storage.Engine, error) {
 			return storage.Open(h.newStorageOptions(directory, space, h.getMemoryBudget(readMemoryLimits())))
 		},
 	}, err
+}
+
+// findDonorRegion returns the region of the donor at url, or "" if that is unknown.
+func (h *Host) findDonorRegion(url string) string {
+	for _, member := range append(h.listOtherMembers(), h.listSourceNodes()...) {
+		if h.Network.URL(member.AdminAddress) == url {
+			return member.Region
+		}
+	}
+	return ""
+}
+
+// mustPaceSnapshot reports whether the node copies for a split, on which no write depends, and another node may share its disk.
+func (h *Host) mustPaceSnapshot() bool {
+	r, routes := h.runtime.Load(), h.routes.Load()
+	if r == nil || routes == nil || !r.getProgress().AwaitsFork {
+		return false
+	}
+	ownAddress, _, _ := net.SplitHostPort(h.spec.Peer.Address)
+	return slices.ContainsFunc(routes.Shards, func(route topology.ShardRoute) bool {
+		return slices.ContainsFunc(route.Nodes, func(other topology.NodeSpec) bool {
+			address, _, _ := net.SplitHostPort(other.PeerAddress)
+			return other.ID != h.NodeID && (other.Host == h.spec.Host || address == ownAddress)
+		})
+	})
 }
 
 // findDonor returns the member id of this shard, or of the one that it follows.

@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -116,6 +117,31 @@ func TestSplitCanBeCanceledAndRepeated(t *testing.T) {
 	h.expectKey(lowKey)
 	h.expectKey(highKey)
 	h.run("verify", "all 16 replicas match")
+}
+
+func TestChildCopiesSnapshotOfShardWhoseLogIsPurged(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "one_reader.yaml"), SpareHostCount: 1, Configure: func(cluster *config.Cluster) {
+		cluster.Settings.LogRetention, cluster.Settings.MemoryBudget = 4*config.MiB, 16*config.MiB
+		cluster.SpareNodes = slices.DeleteFunc(cluster.SpareNodes, func(spare config.SpareNode) bool { return spare.ID != spare.Host+"-1" })
+	}})
+	connected, value, keyCount := h.connect(), make([]byte, 256<<10), 0
+	_, _ = rand.Read(value) // It never fails.
+	for _, node := range h.Config.Nodes {
+		h.waitForNode(node.ID, "has purged its log", func(status nodeapi.NodeStatus) bool {
+			reply, _ := connected.Write(h.ctx, "SET", fmt.Sprint("{a}", keyCount), string(value))
+			h.check(reply.Error())
+			keyCount++
+			return status.LogBase > 0
+		})
+	}
+	finishPayments := h.startPayments()
+	h.run("split-shard 0 --hash-tag a")
+	finishPayments()
+	if stored, err := connected.Read(h.ctx, "GET", "{a}0").ToString(); stored != string(value) || h.getNode(1, "home-a-spare1-1").Counters.Snapshots == 0 {
+		t.Errorf("the first value has size=%d and error=%v; expected it from a snapshot", len(stored), err)
+	}
+	h.run("verify", "all 8 replicas match")
 }
 
 func TestChildShardSurvivesRestartAndLossOfStore(t *testing.T) {

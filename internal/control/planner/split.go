@@ -127,7 +127,8 @@ func (v SplitView) describeCancellation() string {
 func (s Shard) isCopied(node topology.NodeSpec) bool {
 	health := s.Health[node.ID]
 	return node.ID == s.Record.Primary && s.IsWritable() ||
-		health.Reachable && health.Status.State == shard.StateStreaming && health.Status.HasCaughtUp() && !isFarBehind(health) && !health.Status.IsSyncStalled
+		health.Reachable && health.Status.State == shard.StateStreaming && health.Status.HasCaughtUp() && !isFarBehind(health) &&
+			!health.Status.IsSyncStalled && !health.Status.Disk.IsWarming
 }
 
 // describePendingCopy says why the split should not fork yet. It waits for every node that runs, so that each region can
@@ -167,6 +168,8 @@ func (s Shard) describeCopy(id string) string {
 		return id + " cannot copy: " + health.Status.Disk.RebuildError
 	case health.Status.State == shard.StateRebuilding:
 		return id + " is fetching a snapshot"
+	case health.Status.Disk.IsWarming:
+		return id + " is loading its filters and cache"
 	case health.Status.State == shard.StateStreaming || health.Status.State == shard.StateCatchingUp:
 		return id + " is catching up"
 	default:

@@ -46,6 +46,9 @@ type FetchOptions struct {
 	DonorURLs func() []string
 	// IsDistant, unless nil, marks the donors that are not asked while a nearer one is only busy.
 	IsDistant func(url string) bool
+	// IsPaced makes the transfer yield to the disk's other users. It then uses few streams for a donor that matches IsNearby.
+	IsPaced  bool
+	IsNearby func(url string) bool
 	// Forwarder, unless nil, passes the snapshot on. With FollowerID, the node's ID, Fetch also accepts the forwarded snapshot of a nearby node.
 	Forwarder  *Forwarder
 	FollowerID string
@@ -173,6 +176,7 @@ func (o FetchOptions) runTransfer(ctx context.Context, t transfer) error {
 func (o FetchOptions) receiveOffer(ctx context.Context, source offer) error {
 	o.Logger.Info("snapshot started", "donor", source.client.URL, "gtid", source.Checkpoint.Position().GTID.String(), "size", SumSizes(source.Files))
 	r := &receiver{Layout: o.getStaging(), session: source.Session, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize, forwarder: o.Forwarder, logger: o.Logger}
+	r.isPaced, r.isNearby = o.IsPaced, o.IsNearby != nil && o.IsNearby(source.client.URL)
 	if err := r.receive(ctx); err != nil || source.target.Sequence == 0 {
 		return err
 	}

@@ -42,14 +42,15 @@ const (
 // receiver writes one session to the staging directory.
 type receiver struct {
 	datadir.Layout
-	session     *Session
-	target      *Target
-	makeRoom    func(missingSize int64) error
-	reserveSize int64
-	forwarder   *Forwarder
-	logger      *slog.Logger
-	reuse       *reusePlan
-	progress    *progress
+	session           *Session
+	target            *Target
+	makeRoom          func(missingSize int64) error
+	reserveSize       int64
+	isPaced, isNearby bool
+	forwarder         *Forwarder
+	logger            *slog.Logger
+	reuse             *reusePlan
+	progress          *progress
 }
 
 func (r *receiver) receive(ctx context.Context) (err error) {
@@ -60,6 +61,9 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	r.target, err = NewTarget(r.FS, r.StoragePath(), r.session.Files)
 	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
 		return err
+	}
+	if r.isPaced {
+		r.target.pacer = newDiskPacer()
 	}
 	if err := r.makeRoom(r.getMissingSize()); err != nil {
 		return fmt.Errorf("%w: %w", errNoRoom, err)
@@ -116,6 +120,9 @@ func (r *receiver) getMissingSize() int64 {
 func (r *receiver) getStreamCount() int {
 	if r.session.isDatagram.Load() {
 		return datagramStreamCount
+	}
+	if r.isPaced && r.isNearby {
+		return pacedStreamCount
 	}
 	return streamCount
 }

@@ -24,6 +24,8 @@ type Target struct {
 	oldSizes map[string]int64
 	// missingSize is the snapshot's size, less oldSizes and what has been written since.
 	missingSize atomic.Int64
+	// pacer is nil if the parts are written at full speed.
+	pacer diskPacer
 }
 
 // NewTarget durably gives directory exactly the names in files. It keeps the
@@ -96,7 +98,7 @@ func (t *Target) WritePart(part Part, fill func(io.Writer) error) error {
 		if fillErr = fill(writer); writer.err != nil {
 			return writer.err
 		}
-		return file.Sync()
+		return t.pacer.runSync(file.Sync)
 	})
 	if diskErr != nil {
 		return errors.Join(diskErr, fsutil.RemoveAll(t.fileSystem, t.getPath(part.Name)))
@@ -131,8 +133,16 @@ func (w *partWriter) Write(data []byte) (int, error) {
 	writtenSize, err := w.file.WriteAt(data, w.offset)
 	w.target.missingSize.Add(-int64(writtenSize))
 	if w.offset += int64(writtenSize); err == nil && w.offset/writebackSize > oldOffset/writebackSize {
-		_, err = w.file.SyncTo(w.offset)
+		err = w.startWriteback()
 	}
 	w.err = cmp.Or(w.err, err)
 	return writtenSize, err
+}
+
+func (w *partWriter) startWriteback() error {
+	if pacer := w.target.pacer; pacer != nil {
+		return pacer.runSync(w.file.SyncData)
+	}
+	_, err := w.file.SyncTo(w.offset)
+	return err
 }
