@@ -32,6 +32,24 @@ The operation only supplies the wish: a split whose operation no longer runs is 
 A merchant's load is mostly credits that other shards deliver, so deliveries count too. The default cut is one point in the shard's slots, which keeps the slot map at about one range a shard.
 A small uniform weight makes the same rule divide an idle shard by slot count.
 
+## The copy
+
+A young shard is copied from its log, which is already paced, and payments hardly noticed. With snapshots of about 650 MB they stalled for seconds. All runs are at 40,000 payments/s on an idle 32-core
+machine whose one disk writes 2 GB/s in a burst, with eight receivers.
+
+| receivers | runs | late, of the whole run | longest wait | each copy |
+|---|---|---|---|---|
+| As for any snapshot: 32 streams each, with writeback started every 2 MB | 5 | 17, 56, 58, 64 and 73% | 1.7 to 20 s | 4 to 25 s |
+| The same on tmpfs, as if on other machines | 1 | 0.15% | 69 ms | 3 to 6 s |
+| 2 streams, one sync of 2 MB at a time, then idle for 3 times its duration | 1 | 26% | 212 ms | 14 to 22 s |
+| The same, idle for 10 times (chosen) | 1 | 2.2%, and 0.03% until the split's end | 158 ms | 9 to 10 s |
+
+The first guess was that the donors suffered, since four of the source's five voters export at once. The run on tmpfs shows that it is the receivers' writes. During the stalls the disk wrote
+only 0 to 250 MB/s, so it degrades once it is overrun, and the slower pace finished sooner. The disk's state differs between runs, and single runs do not settle the factor.
+
+Pacing costs a copy on a disk of its own nine tenths of that disk's speed, so a node paces only if the routes show another node with its host or its address. A replacement's copy is never paced, since the shard lacks a voter meanwhile.
+Not tried: a chain through the child's voters, as a region's readers form, which would load one voter of the source instead of four.
+
 ## Many splits
 
 `split-shard all` took 8 shards of three voters to 16 under payments between shards, with 48 to 51% of the load moving in the four shards that were read, and the benchmark's check passed.
