@@ -36,6 +36,8 @@ type clusterShard struct {
 	shardIndex int
 	// creation is nil for a shard of the first slot map.
 	creation *splitter
+	// forkRefusedAt is when the shard's payments last forbade a fork.
+	forkRefusedAt time.Duration
 	// frames holds each frame that a primary has built, and databases the contents of storage after each.
 	frames    map[gtid.Position]builtFrame
 	databases map[gtid.Position]*database
@@ -239,6 +241,9 @@ func (s *server) proposeFrame(header frame.Header, first gtid.Sequence, payload 
 
 // ProposeFork implements executor.Replicator.
 func (s *server) ProposeFork(epoch gtid.Epoch, first gtid.Sequence, refusal error) error {
+	if refusal != nil {
+		s.clusterShard.forkRefusedAt = s.now
+	}
 	return s.replica.ProposeFork(epoch, first, refusal)
 }
 

@@ -276,6 +276,8 @@ func (sp *splitter) callSource(view planner.SplitView, call func(*protocol.Repli
 				})
 			case err == nil && sp.now < deadline:
 				p.schedule(splitPollInterval, poll)
+			default:
+				p.tracef(p.id, "  split=%s: error=%v", sp.request.ID, err)
 			}
 		}
 		if p != nil {
@@ -396,10 +398,11 @@ func (c *cluster) finishSplits() {
 func (sp *splitter) waitForFork() {
 	child, isDecided := sp.child, func() bool { return !sp.getState().AwaitsFork() }
 	if !sp.runUntil(resumeTimeout, isDecided) {
-		if !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
+		isRefused := sp.now-sp.source.clusterShard.forkRefusedAt < time.Second
+		if !isRefused && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
 			child.failf("convergence", "the split has not forked: %s%s", sp.observe().Advance().Pending, child.describeShard())
 		}
-		sp.endReason = "the child has lost its disks"
+		sp.endReason = "the child has lost its disks, or a payment of the source is blocked"
 		if !sp.runUntil(resumeTimeout, isDecided) {
 			child.failf("convergence", "the split is not canceled: %s", sp.observe().Advance().Pending)
 		}
