@@ -35,7 +35,7 @@ anything is written. Every step is safe to repeat, so the same command resumes
 an import that was interrupted.
 
 Accounts have the columns key, balance, and optionally currency, floor and frozen.
-Payments have key, from, to, amount, time, and optionally memo and status.`,
+Payments have key, from, to, amount, time, and optionally memo, status and currency.`,
 		Example: `  cascade import --dir demo --accounts accounts.csv --payments payments.csv \
     --account-key '{$id}' --payment-key '{$from}:payment:$id' --decimals 2`,
 		Args: cobra.NoArgs,

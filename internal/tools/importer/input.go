@@ -22,6 +22,9 @@ import (
 // exponentPattern matches what a spreadsheet makes of a long number.
 var exponentPattern = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
 
+// totalPattern matches the label of a row that may sum the others.
+var totalPattern = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum|summe|gesamt\w*)( [A-Z]{3})?:?$`)
+
 // account is a valid row of the accounts file.
 type account struct {
 	ledgerfile.Account
@@ -128,6 +131,8 @@ func (i *importer) addAccount(row ledgerfile.Row) error {
 		return fmt.Errorf("currency=%.40q is not 1 to %d printable ASCII characters; --currency gives a default", added.Currency, command.MaxCurrencySize)
 	case !slices.Contains([]string{"none", "debit", "credit", "both"}, added.Frozen):
 		return fmt.Errorf("frozen=%.40q is not none, debit, credit or both", added.Frozen)
+	case totalPattern.MatchString(id) && i.isSumOfAccounts(added):
+		return fmt.Errorf("key=%q has the sum of the rows before it, so it is a total and no account", id)
 	case spelling != "" && spelling != added.Currency:
 		return fmt.Errorf("currency=%q is spelled %q in an earlier row, and two spellings would be two currencies", added.Currency, spelling)
 	case i.accountsByID[id] != nil:
@@ -135,6 +140,16 @@ func (i *importer) addAccount(row ledgerfile.Row) error {
 	}
 	i.accountsByID[id], i.accounts, i.currencies[foldedCurrency] = added, append(i.accounts, added), added.Currency
 	return nil
+}
+
+func (i *importer) isSumOfAccounts(last *account) bool {
+	var sum, currencySum int64
+	for _, earlier := range i.accounts {
+		if sum += earlier.Balance; earlier.Currency == last.Currency {
+			currencySum += earlier.Balance
+		}
+	}
+	return len(i.accounts) > 0 && (last.Balance == sum || last.Balance == currencySum)
 }
 
 func (i *importer) parsePayment(row ledgerfile.Row) (payment, error) {
@@ -170,6 +185,8 @@ func (i *importer) parsePayment(row ledgerfile.Row) (payment, error) {
 		return parsed, errors.New("from and to are the same account")
 	case parsed.from.Currency != parsed.to.Currency:
 		return parsed, fmt.Errorf("from has currency=%s, and to has currency=%s", parsed.from.Currency, parsed.to.Currency)
+	case cmp.Or(fields[ledgerfile.PaymentCurrency], parsed.from.Currency) != parsed.from.Currency:
+		return parsed, fmt.Errorf("currency=%.40q is not that of its accounts, which have currency=%s", fields[ledgerfile.PaymentCurrency], parsed.from.Currency)
 	case len(parsed.memo) > command.MaxMemoSize:
 		return parsed, fmt.Errorf("memo_size=%d exceeds the limit of %d bytes", len(parsed.memo), command.MaxMemoSize)
 	case hashslot.Compute([]byte(parsed.key)) != hashslot.Compute([]byte(parsed.from.Key)):

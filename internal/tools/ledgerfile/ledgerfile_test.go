@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata" // The machine may have no zones.
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
@@ -43,6 +44,8 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		{input: "key,currency,balance\nzo\xeb,EUR,5", expected: `2: key="zo\xeb" is not UTF-8`},
 		{input: "key,currency,balance\nann,EUR,1,500\nzoë,EUR,5", expected: "2: it has field_count=4, and the header has 3; quote a field that contains ','\n3" + row},
 		{input: "key,currency,balance\na\"n,EUR,1\nzoë,EUR,5", expected: "2: bare \" in non-quoted-field; quote the field, and double each quote in it\n3" + row},
+		{input: "key,currency,balance,note\nann,EUR,1,234.50,", expected: "2: it has field_count=5"},
+		{input: "key,currency,balance,floor\nann,EUR,12", expected: "2: it has field_count=3, and the header has 4; the row or the file may be truncated"},
 		{input: "key;amount\nann;5", expected: `0: no line is a header with all columns: headers=["key" "amount"] lack ["balance"]`},
 		{input: "key,balance,Balance\nann,5,6", expected: "0: two columns have"},
 		{input: `{"key": "a", "balance": 1} x`, expected: "1: it is not one JSON object"},
@@ -63,7 +66,7 @@ func TestWrittenTextsAreReadBackAndAreNoFormulas(t *testing.T) {
 			if writer.WritePayment(Payment{"k" + text, text, "to", 5, 1500, text, "ok"}); writer.Flush() != nil {
 				t.Fatal("Flush has failed")
 			}
-			expected := fmt.Sprintf(": %q", []string{"k" + text, text, "to", "5", "1970-01-01T00:00:01.500Z", text, "ok"})
+			expected := fmt.Sprintf(": %q", []string{"k" + text, text, "to", "5", "1970-01-01T00:00:01.500Z", text, "ok", ""})
 			if actual := formatRows(file.String(), Payments, Dialect{}); !strings.HasSuffix(actual, expected) || strings.Contains(file.String(), ",=") {
 				t.Errorf("file=%q gives rows=%s, expected %s", file.String(), actual, expected)
 			}
@@ -90,7 +93,10 @@ func TestAmounts(t *testing.T) {
 
 func TestTimes(t *testing.T) {
 	const expected = "2027-02-01T13:30:00Z"
-	local := time.FixedZone("", 3600)
+	local, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, test := range []struct {
 		format         TimeFormat
 		text, expected string
@@ -99,7 +105,7 @@ func TestTimes(t *testing.T) {
 		{TimeFormat{}, "1801488600", expected}, {TimeFormat{}, "1801488600000", expected},
 		{TimeFormat{local, "dmy"}, "1.2.2027 14:30", expected}, {TimeFormat{local, "mdy"}, "2/1/2027 2:30:00 PM", expected}, {TimeFormat{time.UTC, ""}, "2027-02-01", "2027-02-01T00:00:00Z"},
 		{TimeFormat{}, "2027-02-01 14:30:00", "--time-zone"}, {TimeFormat{local, ""}, "01/02/2027", "--date-order"}, {TimeFormat{local, "mdy"}, "13/02/2027", "does not exist"},
-		{TimeFormat{local, "dmy"}, "01/02/27", "four digits"}, {TimeFormat{}, "46419.5", "not a time"},
+		{TimeFormat{local, "dmy"}, "01/02/27", "four digits"}, {TimeFormat{}, "46419.5", "not a time"}, {TimeFormat{local, ""}, "2026-10-25 02:30", "occurs twice"},
 	} {
 		timeMs, err := test.format.ParseTime(test.text)
 		if actual := time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano); err == nil && actual != test.expected || err != nil && !strings.Contains(err.Error(), test.expected) {

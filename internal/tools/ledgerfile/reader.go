@@ -190,6 +190,7 @@ func (r *reader) readTable(yield func(Row) bool) error {
 		} else if err != nil {
 			return err
 		}
+		fieldCount := len(record)
 		for len(record) > 1 && isBlank(record[len(record)-1]) {
 			record = record[:len(record)-1]
 		}
@@ -209,8 +210,11 @@ func (r *reader) readTable(yield func(Row) bool) error {
 				r.fields[index] = unescapeFormula(r.fields[index])
 			}
 		}
-		if row.Err = r.decodeTexts(); len(record) > len(headers) {
-			row.Err = fmt.Errorf("it has field_count=%d, and the header has %d; quote a field that contains %q", len(record), len(headers), delimiter)
+		// An empty extra field may be the end of a row whose amount has an unquoted comma.
+		if row.Err = r.decodeTexts(); fieldCount > len(headers) {
+			row.Err = fmt.Errorf("it has field_count=%d, and the header has %d; quote a field that contains %q", fieldCount, len(headers), delimiter)
+		} else if slices.ContainsFunc(headers[fieldCount:], func(header string) bool { return !isBlank(header) }) {
+			row.Err = fmt.Errorf("it has field_count=%d, and the header has %d; the row or the file may be truncated", fieldCount, len(headers))
 		}
 		if !yield(row) {
 			return nil

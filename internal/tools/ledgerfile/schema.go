@@ -34,6 +34,8 @@ type Column struct {
 	isRequired bool
 	// isText marks a field that may hold any bytes, and isNumber one that JSON does not quote.
 	isText, isNumber bool
+	// isInputOnly marks a column that an export lacks.
+	isInputOnly bool
 }
 
 // Schema is the columns of a file. Its last one says whether the texts of a row are in base64.
@@ -57,6 +59,7 @@ const (
 	PaymentTime
 	PaymentMemo
 	PaymentStatus
+	PaymentCurrency
 )
 
 // The schemas of the two files.
@@ -77,6 +80,7 @@ var (
 		{Name: "time", aliases: []string{"timems", "timestamp", "createdat", "date"}, isRequired: true},
 		{Name: "memo", aliases: []string{"description"}, isText: true},
 		{Name: "status"},
+		{Name: "currency", aliases: []string{"currencycode"}, isInputOnly: true},
 		{Name: "base64"},
 	}
 )

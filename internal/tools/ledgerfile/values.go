@@ -135,5 +135,10 @@ func (f TimeFormat) buildTime(text string, parts []string) (int64, error) {
 	if int(parsed.Month()) != getNumber(groupMonth) || parsed.Day() != getNumber(groupDay) || parsed.Hour() != hour || parsed.Minute() != getNumber(groupMinute) {
 		return 0, fmt.Errorf("%.40q does not exist; check --date-order and --time-zone", text)
 	}
+	for _, shift := range []time.Duration{-time.Hour, -30 * time.Minute, 30 * time.Minute, time.Hour} {
+		if other := parsed.Add(shift); other.Hour() == hour && other.Minute() == parsed.Minute() {
+			return 0, fmt.Errorf("%.40q occurs twice in time_zone=%s, when its clocks go back; add the offset, such as %s", text, location, parsed.Format("-07:00"))
+		}
+	}
 	return parsed.UnixMilli() + int64(getNumber(groupFraction)), nil
 }

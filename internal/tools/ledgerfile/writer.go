@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,6 +35,7 @@ type Writer struct {
 // NewWriter starts a file with its header.
 func NewWriter(output io.Writer, schema Schema, format Format) *Writer {
 	const bufferSize = 256 << 10
+	schema = slices.DeleteFunc(slices.Clone(schema), func(column Column) bool { return column.isInputOnly })
 	w := &Writer{schema: schema, output: bufio.NewWriterSize(output, bufferSize)}
 	if format == FormatCSV {
 		w.table = csv.NewWriter(w.output)
