@@ -20,3 +20,6 @@ The pause after a batch is 4 ms for each shard, up to 250 ms, so a small cluster
 **What remains.** Watch events and connections grow with the square of the shard count, as the channels between primaries do. Each node still holds the whole table, and each change still reaches every node, but in
 at most eight messages a second. A voter can now mislead its own shard's members about other shards. It could already become their primary.
 
+**Result.** [performance.md](../docs/performance.md#discovery) has one run at 8 shards of 8 nodes, where the expected gain is a factor of 4: connections fell by 4.3, and watch events by 2.3, since those of a node's own shard remain.
+An earlier run at 12 shards of 8 had 1,070 and 260 connections. With 29 nodes the factor would be 14.5, which was not measured.
+`TestTwoVotersWatchAndVerifyForTheirShard` checks the counts for one such shard among 64, on a fake clock.

@@ -33,3 +33,12 @@ The delay before a redial is an eighth of the downtime so far, from 250 ms to 2 
 of the voter's watch, end the other delays at once. A primary that others reach is still tried every 250 ms, because the voters act only on reports without a gap.
 Standby streams no longer wake four times a second.
 
+## Result
+
+On a fake clock with 64 shards of five voters, an idle client sends fewer than 2.5 requests a second and opens no connection, where it sent 160. With every voter dead, the survivors get fewer than one connection a second from it, where they got one for each shard and region.
+At the 0.26 to 0.41 ms that a poll took in the tester's run, 1,000 gateways would cost 0.5 to 0.8 core when idle. That is an extrapolation, and leaves out the kernel's keepalives.
+
+The processor time itself is not measured at scale. `BenchmarkGatewayFleet` does that with real gateways, but its large runs gave no result: the first ones failed to start, which was taken for starvation and
+was a bug of the dev cluster's staggered start, and the last one did starve.
+
+The scenario of [the bound on connections](gateway-connections.md) was repeated with the subscriptions: 40 gateways of 80 clients against `max_connections: 800` had no failed request and no change of primary, in one run.
