@@ -42,6 +42,7 @@ and 105 ms with `max_region_lag`, where a new primary first waits for another re
 | simulator | In 4 of 1,500 seeds the pause exceeded its bound without a fault, once by 400 ms. An idle voter ticks every 10 ms, took a late tick for its own stall, and let worse voters race. | A child's voters tick every 3 ms until they have a primary. |
 | a tester | Holds expired 20 s late on the child, whose steady clock had started at the time of the last record. | Until the fork, the child's voters take their clocks from the source's. |
 | a tester | A split never forked while commits took over 150 ms, because readiness had an absolute limit on a lag that includes them. | The limit grows with the lag of the source's own voters. |
+| simulator | A child's recovery waited for frames that only replaced voters of its source had. | Logs from before the other side's own forced failover do not count. |
 | a tester | A retry on the child named the child in its token. | A token names the shard that wrote the transaction. |
 
 Testers are models. After these fixes 1,200 seeds of `TestSplitSeeds`, with 2,148 forks, and 1,500 of `TestForkLossSeeds` passed.

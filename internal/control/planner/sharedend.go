@@ -93,9 +93,17 @@ func (v ForkView) listRequestedSplits() (requests []split.Split) {
 	return requests
 }
 
+// listReachableLogs omits a log from before the shard's last forced failover, unless that has chosen it. No node may ever serve its end.
 func (s Shard) listReachableLogs() (statuses []shard.Status) {
+	chosen := s.Record.GetMembership().Current
+	if s.Record.Origin != nil {
+		chosen = s.Record.Origin.Configuration
+	}
 	for _, node := range s.Layout.ListNodes() {
-		if health := s.Health[node.ID]; health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding {
+		health := s.Health[node.ID]
+		_, isChosen := chosen.FindMember(node.ID)
+		isReplaced := !s.Record.Epoch.IsForked() && health.Status.History.Last().Epoch.Generation() < s.Record.Epoch.Generation() && !isChosen
+		if health.Reachable && !isReplaced && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding {
 			statuses = append(statuses, health.Status.Status)
 		}
 	}

@@ -145,7 +145,10 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 			if p == nil || !other.controller.canReach(n) || p.log.Base() > chosen.Sequence || p.directory.State().Errant || p.replica.GetStatus().State == shard.StateRebuilding {
 				continue
 			}
-			end := p.log.Last()
+			end, recovered := p.log.Last(), other.store.record.Epoch
+			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() {
+				continue // The other side's own forced failover may have replaced this log.
+			}
 			for !sp.child.checker.branches[0].contains(end) || end.Epoch.Generation() >= sp.request.ChildEpoch.Generation() {
 				end = s.checker.previous[end]
 			}
