@@ -40,5 +40,7 @@ At the 0.26 to 0.41 ms that a poll took in the tester's run, 1,000 gateways woul
 
 The processor time itself is not measured at scale. `BenchmarkGatewayFleet` does that with real gateways, but its large runs gave no result: the first ones failed to start, which was taken for starvation and
 was a bug of the dev cluster's staggered start, and the last one did starve.
+One small run finished, with 50 real gateways and 6 shards on three busy cores. Each gateway sent the nodes 4.7 commands a second when idle, and 2.0 with every voter dead and requests failing on all shards.
+The nodes' processor time was within the noise: 0.71 core against 0.72 without gateways, and 0.40 against 0.43 in the outage.
 
 The scenario of [the bound on connections](gateway-connections.md) was repeated with the subscriptions: 40 gateways of 80 clients against `max_connections: 800` had no failed request and no change of primary, in one run.
