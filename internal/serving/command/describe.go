@@ -17,6 +17,9 @@ func DescribeValue(key, encoded []byte) []Field {
 		return described.describe()
 	}
 	if err == nil && value.kind == kindPayment {
+		if IsReservedKey(key) && key[len(reservedPrefix)] != reservedCopy { // Its accounts share prefixes with the payment's own key.
+			key = key[reservedKeySize:]
+		}
 		if fields, err := decodePaymentFields(key, value); err == nil {
 			return fields
 		}

@@ -132,6 +132,18 @@ func TestRepairEndsHoldsOfRestoredCaptures(t *testing.T) {
 	expectReply(t, connection, "ACCOUNT.GET {b}x", "*12 balance :-14 held :0...")
 }
 
+func TestOperatorSeesAccountOfReleasedHold(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	expectReply(t, connection, "HOLD {a}h {a}x 1 TIMEOUT 1000", "*2 ok...")
+	expectReply(t, connection, "RELEASE {a}h", "*2 ok...")
+	for key, value := range connection.Store.Keys {
+		if first := command.DescribeValue([]byte(key), value)[0]; first.Name != "balance" && string(first.Value) != "{a}x" {
+			t.Errorf("key=%q has %s=%q, expected the account", key, first.Name, first.Value)
+		}
+	}
+}
+
 func TestBusyAccountIsSweptInBackground(t *testing.T) {
 	connection := newConnection()
 	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -1000", "*2 ok...")
