@@ -112,3 +112,5 @@ The waits of Cascade's own design, for the gateway's batch, the frame and the se
 ## The fleet's questions
 
 Do 64 shards at 40,000 payments/s stay on time through re-parents and the loss of a zone, and do all 1,856 nodes come through that loss? The first needs about 900 cores. One group of four shards rehearses both runs first.
+
+The rehearsals' late payments peaked while the zone caught up. Does a catch-up that yields to commits remove that peak? Loopback has no bandwidth to compete for, so two groups compare both designs in turn.
