@@ -17,9 +17,6 @@ const (
 	busyDuration    = 100 * time.Millisecond
 	busyBudgetShare = 6
 	minReplaySpeed  = 2
-	// These replace the last two while the shard's commits are delayed, since the catch-up may be the cause (journal/catch-up-pacing.md).
-	delayedBudgetShare = 16
-	delayedReplaySpeed = 1.25
 )
 
 // pacedCursor keeps a downstream that is behind within the catch-up budget (T5).
@@ -64,11 +61,7 @@ func (c *pacedCursor) Next(limit gtid.Sequence, maxSize int) ([]frame.Frame, err
 		c.minRate = float64(minReplaySpeed*size) / max(frames[len(frames)-1].Time().Sub(frames[0].Time()), 0).Seconds()
 	}
 	if size > 0 && c.Position().Sequence < limit && now.Sub(c.limitRaisedAt) < busyDuration {
-		rate := max(float64(limiter.Limit())/busyBudgetShare, c.minRate)
-		if c.transport.areCommitsDelayed(now) {
-			rate = max(float64(limiter.Limit())/delayedBudgetShare, c.minRate*delayedReplaySpeed/minReplaySpeed)
-		}
-		delay = time.Duration(float64(size) / rate * float64(time.Second))
+		delay = time.Duration(float64(size) / max(float64(limiter.Limit())/busyBudgetShare, c.minRate) * float64(time.Second))
 	}
 	for ; !isLive && size > 0; size -= limiter.Burst() {
 		delay = max(delay, limiter.ReserveN(now, min(size, limiter.Burst())).DelayFrom(now))

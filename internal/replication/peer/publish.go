@@ -2,7 +2,6 @@ package peer
 
 import (
 	"slices"
-	"time"
 
 	"example.com/cascade/internal/replication/tree"
 )
@@ -14,7 +13,6 @@ func (t *Transport) PublishParentState(state tree.ParentState) {
 	defer t.mutex.Unlock()
 	old := t.parentState
 	t.parentState = state
-	t.commitWait.observe(state.Last, state.Commit, time.Now)
 	if state.Last != old.Last && len(t.downstreams) > 0 {
 		t.isBusy = t.idleTimer.Reset(batchInterval)
 	}

@@ -93,7 +93,6 @@ type Transport struct {
 	streams          map[tree.StreamID]*stream
 	downstreams      map[tree.DownstreamID]*downstream
 	lastDownstreamID tree.DownstreamID
-	commitWait       commitWaitMeter
 	parentState      tree.ParentState
 	dueSenders       []*sender
 	// isBusy is set while frames follow each other within batchInterval, which idleTimer measures.
