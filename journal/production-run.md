@@ -89,6 +89,8 @@ The plain echo between the same machines was itself later than the target allows
 
 ## Release 0.5.0
 
+[where-the-time-goes.md](where-the-time-goes.md) continues this with traces.
+
 One machine could not answer two questions, so they went to 19 separate machines.
 
 1. The timeout of 15 ms made no payment late on loopback. Does it help or harm where packets cross a tunnel and hosts withhold time? Four shards with go-redis need about 40 cores, which one machine lacks.

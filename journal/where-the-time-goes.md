@@ -5,7 +5,7 @@
 The production run was 14 to 18% late, and nobody had traced a late payment. One machine cannot run it: four shards with go-redis need about 40 cores, and loopback has neither a tunnel nor hosts that
 withhold single processors. The question for 19 machines: in which phase does a payment spend its time, and in which does a late one?
 
-A second question for the same layout: does it help to move primaries by the time that hosts withhold?
+A second question for the same layout: does it help to [move primaries by the time that hosts withhold](stolen-time.md)?
 
 ## Method
 
@@ -109,8 +109,125 @@ The waits of Cascade's own design, for the gateway's batch, the frame and the se
 | Two threads | 1.8% late, but the application machines lost half as much time as in the other run. The gateway took 0.80 core in place of 0.92. |
 | BBR, the machines' default, throttles a stream to a starved voter. | With CUBIC, acknowledgements at equal withheld time were as slow: 18 against 18 ms at the median, and 51 against 50 at the 90th percentile. |
 
-## The fleet's questions
+## Table 2: after the changes
 
-Do 64 shards at 40,000 payments/s stay on time through re-parents and the loss of a zone, and do all 1,856 nodes come through that loss? The first needs about 900 cores. One group of four shards rehearses both runs first.
+The changes are [stolen time](stolen-time.md), [Reno on short links](congestion-control.md) and a descriptor table that [grows in advance](stall-run.md#a-winner-that-fails-too).
+The builds with and without them took turns on 19 other machines, for 60 s each with three failures and a switchover. Every check passed, and no payment failed.
 
-The rehearsals' late payments peaked while the zone caught up. Does a catch-up that yields to commits remove that peak? Loopback has no bandwidth to compete for, so two groups compare both designs in turn.
+| | with | without | with | without | with | without |
+|---|---|---|---|---|---|---|
+| Late (%) | 5.2 | 12.1 | 9.5 | 3.3 | 22.0 | 37.6 |
+| The echo's (%) | 2.6 | 1.0 | 0.7 | 0.8 | 2.9 | 3.9 |
+| Withheld from the third best voter's machine (%) | 9 | 11 | 19 | 13 | 24 | 26 |
+| From the worst application machine (%) | 35 | 38 | 34 | 20 | 54 | 62 |
+| Write gap at a failure, median / worst (ms) | 39 / 58 | 52 / 185 | 44 / 95 | 69 / 148 | 67 / 376 | 58 / 163 |
+| Median time of a handover (ms) | 19 | 42 | 21 | 49 | 28 | 60 |
+
+**The hosts decide the late fraction, and these runs do not rank the builds.** Only the handovers are clearly shorter. That is why each change was measured on half of the shards, beside the other half.
+
+The phases below are of the middle run with the changes. Its limit is 11.8 ms: an echo to the best machine (4.7), one to the third best (5.7), and a sync (1.4, if both fsyncs count). Its median of 21 ms is within twice that.
+Beside it is a run on quiet voters' hosts, which withheld 1 to 3%. It was 2.2% late, 85% of that on one starved application machine, and its median was 12 ms against a limit of 8.1.
+
+| phase (ms) | median | 90% | 99% | max | slowest in % of the late | quiet: median | 99% | slowest in % of the late |
+|---|---|---|---|---|---|---|---|---|
+| Generator: schedule to send | 0.29 | 2.0 | 22 | 523 | 7.2 | 0.28 | 11 | **20.2** |
+| go-redis, its pool, and the gateway's read | 0.14 | 3.0 | 49 | 612 | **24.1** | 0.12 | 12 | **17.8** |
+| Gateway's queue | 0.54 | 1.4 | 8.4 | 46 | 2.3 | 0.51 | 4.7 | 3.2 |
+| Attempts before a failover | 0 | 0 | 0 | 139 | 1.5 | 0 | 0 | 3.2 |
+| Link to the primary, read and parse | 3.1 | 9.1 | 27 | 89 | **18.9** | 1.83 | 15 | 11.9 |
+| Executor's queue and execution | 0.29 | 1.4 | 6.7 | 39 | 1.4 | 0.19 | 2.1 | 0.5 |
+| Wait for the frame | 1.5 | 3.0 | 5.1 | 19 | 0 | 1.44 | 3.6 | 0 |
+| Ship and link to the voter | 3.4 | 7.7 | 16 | 67 | 6.5 | 1.71 | 6.5 | 2.9 |
+| Wait for the sync | 0.07 | 1.0 | 4.7 | 15 | 0 | 0.06 | 0.5 | 0 |
+| Write and first fsync | 0.85 | 2.3 | 5.0 | 14 | 0.1 | 0.52 | 1.7 | 0 |
+| Second fsync | 0.63 | 1.9 | 4.3 | 12 | 0 | 0.44 | 1.3 | 0 |
+| Acknowledgement and link | 3.0 | 6.7 | 13 | 49 | 3.6 | 1.65 | 5.4 | 0.6 |
+| Commit and release | 0.12 | 0.81 | 4.5 | 44 | 0.2 | 0.09 | 1.6 | 0 |
+| Reply and link | 2.4 | 8.3 | 26 | 105 | **28.3** | 1.57 | 17 | **28.8** |
+| Gateway's reply | 0.40 | 1.9 | 11 | 60 | 2.8 | 0.33 | 6.3 | 4.3 |
+| Gateway to the application | 0.18 | 1.7 | 14 | 243 | 3.1 | 0.14 | 6.9 | 6.5 |
+| Total | 21.0 | 49 | 146 | 1,152 | | 12.0 | 82 | |
+
+| in the middle run (ms) | median | 90% | 99% |
+|---|---|---|---|
+| First; second; third acknowledgement | 6.5; 9.0; 13.5 | 13; 17; 30 | 23; 30; 60 |
+| Last acknowledgement, with the failed voters' | 25 | 7,120 | 14,244 |
+| 14 failovers: suspicion; election; first commit | 18; 8.0; 10.8 | 31; 16; 28 | |
+
+| machines (% of their time) | computing | kernel and interrupts | idle for the disk | idle | withheld |
+|---|---|---|---|---|---|
+| Voters | 11 to 21 | 20 to 26 | 4 to 6 | 27 to 48 | 10 to 23 |
+| Applications | 12 to 18 | 18 to 23 | 0 | 32 to 58 | 8 to 34 |
+
+The last ones were last because of a slower application machine: the phases on it or on its link were the slowest of 87% of the late payments, and replication of 10%.
+
+## Table 3: the fleet
+
+The questions: do 64 shards at 40,000 payments/s stay on time through re-parents and the loss of a zone, and do all 1,856 nodes come through that loss? The first needs about 900 cores, so one group of four shards rehearsed both.
+
+Both ran once at full size, on f7d37ae8 and 131 machines with 940 cores. [performance.md](../docs/performance.md#fleet) has the results. The loaded run lasted 60 s, and lost a zone at 21 s.
+It was **8.0% late, and the echo between the same machines 6.1%.** Its median of 11.5 ms is 2.5 times the idle tunnel's limit of 4.6.
+
+| phase (ms) | median | 90% | 99% | max | slowest in % of the late |
+|---|---|---|---|---|---|
+| Generator: schedule to send | 0.36 | 1.1 | 421 | 16,496 | 15.9 |
+| Go client's queue | 0.04 | 0.20 | 70 | 17,914 | 2.8 |
+| Earlier attempts | 0 | 0 | 0 | 16,262 | 5.5 |
+| Link to the primary, read and parse | 1.70 | 7.0 | 710 | 9,720 | **34.9** |
+| Executor's queue and execution | 0.14 | 0.58 | 5.0 | 99 | 1.0 |
+| Wait for the frame | 1.51 | 2.9 | 4.1 | 55 | 0.1 |
+| Ship and link to the voter | 1.91 | 5.4 | 56 | 936 | **21.3** |
+| Wait for the sync | 0.06 | 0.19 | 6.8 | 159 | 1.2 |
+| Write and first fsync | 0.49 | 1.5 | 8.4 | 141 | 0.8 |
+| Second fsync | 0.37 | 1.1 | 5.0 | 140 | 0.3 |
+| Acknowledgement and link | 1.61 | 4.0 | 12 | 229 | 1.6 |
+| Commit and release | 0.07 | 0.36 | 2.4 | 56 | 0.1 |
+| Reply and link | 1.51 | 5.6 | 66 | 12,361 | 12.0 |
+| Reply to the application | 0.07 | 0.29 | 50 | 15,066 | 2.3 |
+| Total | 11.5 | 32 | 2,910 | 24,522 | |
+
+| (ms) | median | 90% | last |
+|---|---|---|---|
+| First; second; third; last acknowledgement | 3.7; 5.0; 7.2; 15 | 7.4; 13; 25; 115 | 564; 2,967; 10,370; 10,184 |
+| Write gap of the 31 shards that lost their primary with the zone | 82 | 190 | 431 |
+| 84 failovers: suspicion; election; first commit | 17; 7.6; 16 | 39; 18; 45 | 315; 148; 197 |
+
+| (% of the time; each column by itself) | computing | kernel and interrupts | idle for the disk | idle | withheld | disk busy |
+|---|---|---|---|---|---|---|
+| 80 voters' machines: median; 90%; most | 13; 21; 26 | 20; 26; 30 | 4; 5; 6 | 47; 61; 67 | 11; 35; **67** | 50; 60; 72 |
+| 16 generators | 20; 22; 26 | 20; 22; 24 | 0 | 45; 58; 59 | 10; 47; **58** | 0 |
+
+Four of the 16 groups had 84% of the late payments. The best was 0.32% late, and the median one 1.4%.
+
+| group's late payments; its echo's (%) | why it was last |
+|---|---|
+| 47; 48, and 17; 18 | The generator's machine or its tunnel stalled: its echoes to all five voters were as late. They left 2.6 million payments unsent. |
+| 16; 5 | The generator's host withheld 58%. |
+| 26; 12 | Two of the three voters outside the lost zone had hosts that withheld 42 and 67%. Commits fell to 84% of the load, and after waits of 1 s, 134,130 payments were refused as an overload. The error blames the account's share, although it was the only account. |
+
+The longest gap at the zone's loss, in both runs, was on a shard whose voters suspected the primary 250 to 280 ms after those of its neighbours. That fits the timeout of 300 ms, which applies when no successor has been healthy for 2 s.
+The nodes do not log their timeout, so it is inferred. A value between that and 50 ms was not tried.
+
+### A catch-up that yields
+
+In the rehearsals the p99 peaked for 3 s while the zone caught up, with eight streams of 33 MB/s from two machines. Loopback has no bandwidth to compete for, so two more groups compared a second design, and exchanged designs in each of six runs.
+It slowed a catch-up to 1.25 times the write rate while commits took half as long again as usual. The commit "Slow a catch-up while it delays commits" has it, and the next reverts it.
+
+| | fixed pace | yielding |
+|---|---|---|
+| Late payments after the zone's return (1,000) | 135, 228, 29, 894, 35, 16 | 25, 170, 118, 34, 437, 164 |
+| Until the last voter is a member again (s) | 3.8, 4.5, 4.4, 4.4, 6.5, 4.5 | 4.9, 6.2, 4.9, 6.3, 9.0, 14.6 |
+
+It showed no gain, and the shards depended on their starved voters for longer. The check of the run with 894,000 was cut off by the script's time limit.
+
+## What stands in the way
+
+| target | measured | the obstacle, and its measurement |
+|---|---|---|
+| Production run: 0.05% late, or half of the echo's | 2.2 to 22%, and 71% on the worst hosts. Echo: 0.2 to 2.9%, and 19% | The application machines. go-redis with the generator needs 1.8 cores and the gateway 0.9, so a host that withheld 40 to 50% made 15 to 39% late. The three best machines of quiet runs were 0.08 to 0.53% late. |
+| The same, at a failure | A gap of 35 to 37 ms on quiet hosts | The oldest payment has been on its way for about 8 ms. From the last heartbeat, 24 failovers took 16 ms to the suspicion and 24 to the first repeated payment, and answered it at 42.5: the backlog's first frames take 14 ms to commit through the tunnel. That is a few milliseconds too late. |
+| Fleet run: 0.05%; 100 ms | 8.0%; 431 ms at the zone's loss | While a zone is down, a commit needs all three other voters, and a tenth of the machines lose over a third of their time. No placement hides that. More voters would: seven, as three, two and two, still need all four that are left, but nine need five of six. |
+| Stall run: 0.02% | 0.16% | [Two stalls in a row, and three at once](stall-run.md). Any majority has a floor of 0.007 to 0.015%. |
+| Median 3 ms and p99 5 ms on one machine | Not changed | The wait for the frame is 1.5 ms and the second fsync 0.45, which also lengthens that wait. [More frames cost cores, and one fsync weakens a promise](frame-cost.md). They made no payment late, so I left them. |
+| Five voters on 1.7 cores | Not changed | [No part of the profile is large](frame-cost.md). One thread for each node saturates a primary. |
+| A winner that fails too: 70 ms | Not measured again on an idle machine | Two failovers in a row take 55 to 80 ms [in the stall run](stall-run.md). |
