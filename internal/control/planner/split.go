@@ -145,6 +145,9 @@ func (v SplitView) describePendingCopy() string {
 	var statuses []nodeapi.NodeStatus
 	for _, node := range child.listVotersFirst() {
 		health := child.Health[node.ID]
+		if health.Reachable && child.hasFullDisk(node) {
+			return fmt.Sprintf("waiting to fork: the disk of %s is full; free space on it, or cancel the split", node.ID)
+		}
 		if !child.isCopied(node) && (!isLost(node) || isVoter(node) && lostVoterCount > spareVoterCount) {
 			return fmt.Sprintf("copying to shard %d: %d of %d nodes have caught up; %s", child.ID, len(child.selectNodes(child.isCopied)), len(child.Layout.Nodes),
 				child.describeCopy(node.ID))

@@ -198,6 +198,9 @@ func TestSplitAdvances(t *testing.T) {
 		"reader copying": {func(view *SplitView) {
 			view.Child = changeHealth(view.Child, "spare-west-reader0-0", func(health *Health) { health.Status.State = shard.StateRebuilding })
 		}, "wait"},
+		"full disk": {func(view *SplitView) {
+			view.Child = changeHealth(view.Child, "spare-v2-0", func(health *Health) { health.Status.Disk.Space = nodeapi.SpaceFull })
+		}, "wait"},
 		"no source primary": {func(view *SplitView) { view.Source, view.EndReason = setCondition(view.Source, Down, "v1"), "canceled" }, "wait"},
 		"canceled":          {func(view *SplitView) { view.EndReason = "canceled" }, "abort"},
 		"other rule":        {func(view *SplitView) { view.Source.Layout.Rule = durability.CrossRegion }, "abort"},
