@@ -43,9 +43,14 @@ machine whose one disk writes 2 GB/s in a burst, with eight receivers.
 | The same on tmpfs, as if on other machines | 1 | 0.15% | 69 ms | 3 to 6 s |
 | 2 streams, one sync of 2 MB at a time, then idle for 3 times its duration | 1 | 26% | 212 ms | 14 to 22 s |
 | The same, idle for 10 times (chosen) | 1 | 2.2%, and 0.03% until the split's end | 158 ms | 9 to 10 s |
+| The same, with a fork only to warm nodes (final) | 3 | 3.5, 5.8 and 14.6% | 170 to 208 ms | 8 to 18 s |
 
 The first guess was that the donors suffered, since four of the source's five voters export at once. The run on tmpfs shows that it is the receivers' writes. During the stalls the disk wrote
 only 0 to 250 MB/s, so it degrades once it is overrun, and the slower pace finished sooner. The disk's state differs between runs, and single runs do not settle the factor.
+The 0.03% did not repeat. Pacing removed the waits of seconds, but not the lateness, and the wait for warm nodes has shown no gain.
+
+Open: one of four runs that copied from the log stalled for 14.7 s, from 12 s after the split's end. It used half as much CPU again as the runs with snapshots, and its virtual CPUs waited for the host for 19 s, against 1 to 5 s.
+Its logs were not kept, so the cleanup, the disk and the host are not told apart.
 
 Pacing costs a copy on a disk of its own nine tenths of that disk's speed, so a node paces only if the routes show another node with its host or its address. A replacement's copy is never paced, since the shard lacks a voter meanwhile.
 Not tried: a chain through the child's voters, as a region's readers form, which would load one voter of the source instead of four.
