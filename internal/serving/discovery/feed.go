@@ -25,7 +25,7 @@ const (
 	// After a batch, a source collects changes for batchIntervalPerShard times the shard count, up to maxBatchInterval.
 	batchIntervalPerShard = 4 * time.Millisecond
 	maxBatchInterval      = 250 * time.Millisecond
-	// resubscribeDelay keeps the handshakes away from the election that follows the loss of a voter.
+	// resubscribeDelay keeps the handshakes away from the election that follows the loss of a voter. After silenceTimeout that election is over.
 	resubscribeDelay = time.Second
 	// returnInterval is how often a node asks whether its preferred source is back.
 	returnInterval = 10 * time.Second
@@ -188,7 +188,9 @@ func (f *Feed) listCandidates(index int) []topology.NodeSpec {
 
 // followSources keeps the source at index connected to the first candidate that works.
 func (f *Feed) followSources(ctx context.Context, index int) {
-	for rank := 0; ctx.Err() == nil; wakeup.Sleep(ctx, resubscribeDelay/2+rand.N(resubscribeDelay)) {
+	var delay time.Duration
+	for rank := 0; ctx.Err() == nil; wakeup.Sleep(ctx, delay) {
+		delay = resubscribeDelay/2 + rand.N(resubscribeDelay)
 		candidates := f.listCandidates(index)
 		if len(candidates) == 0 {
 			continue
@@ -204,8 +206,8 @@ func (f *Feed) followSources(ctx context.Context, index int) {
 			f.update(func() { f.subscriberCount++ })
 			<-following.Done()
 			f.update(func() { f.subscriberCount-- })
-		} else {
-			f.followSource(following, index, chosen.AdminAddress)
+		} else if isSilent := f.followSource(following, index, chosen.AdminAddress); isSilent {
+			delay = 0
 		}
 		if rank++; following.Err() != nil {
 			rank = 0
@@ -246,12 +248,11 @@ func (f *Feed) checkSource(description nodeapi.RouteSource) error {
 	return nil
 }
 
-// followSource applies the batches of the node at address until that fails.
-func (f *Feed) followSource(ctx context.Context, index int, address string) {
+// followSource applies the batches of the node at address until that fails. isSilent says that silenceTimeout has ended it.
+func (f *Feed) followSource(ctx context.Context, index int, address string) (isSilent bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(silenceTimeout, cancel)
-	defer silence.Stop()
 	defer f.update(func() { f.sources[index] = source{} })
 	latest := &snapshot{routes: f.getStored()}
 	// After an error the caller tries the next voter, and the node watches the store meanwhile.
@@ -266,6 +267,7 @@ func (f *Feed) followSource(ctx context.Context, index int, address string) {
 		}
 		return nil
 	})
+	return !silence.Stop()
 }
 
 // RequestVerification makes a source, or else this node, ask every other shard for its primary once more. It never blocks.
