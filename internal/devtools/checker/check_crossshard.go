@@ -176,10 +176,16 @@ func (p *CrossShardPayment) addToHistories(histories []accountHistory) {
 	}
 }
 
-// isSameToken accepts, if a split may have moved the payer, a reply that names a later shard than the stored token.
+// isSameToken compares the token of a reply with that of a stored payment, whose record has only the GTID. The read-back adds the payer's first shard.
 func (c *checker) isSameToken(replied, stored string) bool {
 	repliedToken, repliedErr := gtid.ParseToken(replied)
 	storedToken, storedErr := gtid.ParseToken(stored)
 	return replied == stored ||
-		c.record.FollowsSplits && repliedErr == nil && storedErr == nil && repliedToken.GTID == storedToken.GTID && repliedToken.Shard > storedToken.Shard
+		c.record.FollowsSplits && repliedErr == nil && storedErr == nil && repliedToken.GTID == storedToken.GTID && isChildToken(repliedToken, storedToken.Shard)
+}
+
+// isChildToken reports whether a shard that has split from source can have written the transaction of token.
+// A retry on that shard must still name source for a transaction from before the fork.
+func isChildToken(token gtid.Token, source int) bool {
+	return token.Shard > source && token.Epoch.IsForked()
 }

@@ -208,7 +208,7 @@ func (w *workload) decodePayment(operation *Operation, reply any) error {
 
 func (w *workload) decodeToken(operation *Operation, text string) error {
 	token, err := gtid.ParseToken(text)
-	if err == nil && token.Shard != w.shard && (!w.followsSplits || token.Shard < w.shard) {
+	if err == nil && token.Shard != w.shard && (!w.followsSplits || !isChildToken(token, w.shard)) {
 		err = fmt.Errorf("expected a token of shard=%d", w.shard)
 	}
 	operation.GTID, operation.shardOffset = token.GTID, token.Shard-w.shard

@@ -178,9 +178,12 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 // finishFeeds gives the roaming consumer until ctx ends to reach the last
 // acknowledged write. It has no run if no node has had the command.
 func (r *Recorder) finishFeeds(ctx context.Context) {
+	last := r.workload.lastAcknowledged
 	if r.workload.shardOffset > 0 {
-		r.record.MovedAfter = r.findLastUnmoved()
-	} else if roaming, last := r.consumers[0], r.workload.lastAcknowledged; len(roaming.runs) > 0 {
+		last = r.findLastUnmoved()
+		r.record.MovedAfter = &last.Sequence
+	}
+	if roaming := r.consumers[0]; len(roaming.runs) > 0 {
 		if roaming.run(ctx, last.Sequence); !roaming.hasReached(last.Sequence) {
 			roaming.runs[len(roaming.runs)-1].Error = fmt.Sprintf("no node served the acknowledged gtid=%s", last)
 		}
@@ -190,13 +193,12 @@ func (r *Recorder) finishFeeds(ctx context.Context) {
 	}
 }
 
-// findLastUnmoved returns the last sequence that the record's own shard has acknowledged.
-func (r *Recorder) findLastUnmoved() *gtid.Sequence {
-	var last gtid.Sequence
+// findLastUnmoved returns the last write that the record's own shard has acknowledged.
+func (r *Recorder) findLastUnmoved() (last gtid.GTID) {
 	for _, operation := range r.ListOperations() {
-		if operation.IsAcknowledgement() && operation.shardOffset == 0 {
-			last = max(last, operation.GTID.Sequence)
+		if operation.IsAcknowledgement() && operation.shardOffset == 0 && operation.GTID.Sequence > last.Sequence {
+			last = operation.GTID
 		}
 	}
-	return &last
+	return last
 }
