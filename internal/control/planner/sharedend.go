@@ -23,7 +23,8 @@ func (v ForkView) PlanSharedFrames(shardID int, chosen gtid.Set) (plan adminapi.
 		}
 		otherID := request.Source + request.Child - shardID
 		hasFork := false
-		for _, status := range v.findShard(otherID).listReachableLogs() {
+		logs, _ := v.findShard(otherID).listReachableLogs()
+		for _, status := range logs {
 			last := chosen.Last()
 			end := findSharedEnd(request, status)
 			if last.Compare(end) < 0 && plan.End.Compare(end) < 0 && status.History.MayContain(last) && status.LogBase <= last.Sequence {
@@ -50,15 +51,21 @@ func (v ForkView) CheckSharedFrames(shardID int, last gtid.GTID, request adminap
 			return nil, fmt.Errorf("no reachable node has all the transactions that this shard shares with shard=%d from before their split; start its voters=%v, "+
 				"or if they are lost too, add their zones or region to --confirm-stopped", other.ID, listIDs(unconfirmed))
 		}
-		if slices.ContainsFunc(other.listReachableLogs(), func(status shard.Status) bool { return status.Detail == nodeapi.OpeningDetail }) {
+		logs, replacedLogs := other.listReachableLogs()
+		hasMoreFrames := func(status shard.Status) bool { return last.Compare(findSharedEnd(requested, status)) < 0 }
+		if slices.ContainsFunc(logs, func(status shard.Status) bool { return status.Detail == nodeapi.OpeningDetail }) {
 			return nil, fmt.Errorf("a node of shard=%d, which shares transactions with this shard, is still opening its log; repeat the command", other.ID)
 		}
-		if slices.ContainsFunc(other.listReachableLogs(), func(status shard.Status) bool { return last.Compare(findSharedEnd(requested, status)) < 0 }) {
+		switch {
+		case slices.ContainsFunc(logs, hasMoreFrames):
 			warnings = append(warnings, fmt.Sprintf("warning: shard %d keeps transactions from before the split that this shard cannot take from its logs; "+
 				"a payment between the two shards in those transactions keeps only one half", other.ID))
-		} else if len(other.listUnconfirmedVoters(nil)) > 0 {
+		case len(other.listUnconfirmedVoters(nil)) > 0:
 			warnings = append(warnings, fmt.Sprintf("warning: the lost voters of shard %d may have more transactions from before the split; "+
 				"force a failover of that shard too before any of them starts", other.ID))
+		case slices.ContainsFunc(replacedLogs, hasMoreFrames):
+			warnings = append(warnings, fmt.Sprintf("warning: replaced nodes of shard %d have more transactions from before the split; if another forced failover "+
+				"continues their log, a payment between the two shards in those transactions keeps only one half", other.ID))
 		}
 	}
 	return warnings, nil
@@ -93,8 +100,8 @@ func (v ForkView) listRequestedSplits() (requests []split.Split) {
 	return requests
 }
 
-// listReachableLogs omits a log from before the shard's last forced failover, unless that has chosen it. No node may ever serve its end.
-func (s Shard) listReachableLogs() (statuses []shard.Status) {
+// listReachableLogs returns as replaced each log from before the shard's last forced failover, unless that has chosen it. No node may ever serve its end.
+func (s Shard) listReachableLogs() (current, replaced []shard.Status) {
 	chosen := s.Record.GetMembership().Current
 	if s.Record.Origin != nil {
 		chosen = s.Record.Origin.Configuration
@@ -103,11 +110,15 @@ func (s Shard) listReachableLogs() (statuses []shard.Status) {
 		health := s.Health[node.ID]
 		_, isChosen := chosen.FindMember(node.ID)
 		isReplaced := !s.Record.Epoch.IsForked() && health.Status.History.Last().Epoch.Generation() < s.Record.Epoch.Generation() && !isChosen
-		if health.Reachable && !isReplaced && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding {
-			statuses = append(statuses, health.Status.Status)
+		switch {
+		case !health.Reachable || health.Status.Durable.Errant || health.Status.State == shard.StateRebuilding:
+		case isReplaced:
+			replaced = append(replaced, health.Status.Status)
+		default:
+			current = append(current, health.Status.Status)
 		}
 	}
-	return statuses
+	return current, replaced
 }
 
 // findSharedEnd returns the last frame in the log of status, a node of either side, that may precede the fork of request.

@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
@@ -62,5 +64,19 @@ func TestForcedFailoverBeforeForkNeedsTheOtherSide(t *testing.T) {
 	}
 	if layout := ReopenSplit(view.Source, child, frames).Layout; layout == nil || layout.Source == nil {
 		t.Errorf("layout=%+v; expected one that names the source", layout)
+	}
+}
+
+func TestForcedFailoverBeforeForkWarnsOfReplacedLogs(t *testing.T) {
+	view := newReadySplit(t).withPhase(topology.SplitDone)
+	state, forkedAt := view.Child.Layout.Split, gtid.GTID{Epoch: 1, Sequence: 50}
+	state.Fork = &split.Fork{Split: state.Split, Last: forkedAt}
+	source := changeHealth(view.Source, "v2", func(health *Health) { health.Status.History = gtid.Set{}.Extend(forkedAt) })
+	source.Record.Epoch, source.Record.Origin = forkedAt.Epoch.NextGeneration(), &shard.Origin{}
+	forks, chosen := NewForkView([]Shard{source, view.Child}, 1), gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 40})
+	frames := forks.PlanSharedFrames(1, chosen)
+	warnings, err := forks.CheckSharedFrames(1, chosen.Last(), adminapi.Request{})
+	if frames.End.Sequence != 0 || err != nil || len(warnings) != 1 || !strings.Contains(warnings[0], "replaced nodes of shard 0") {
+		t.Errorf("frames=%+v, warnings=%q, error=%v; expected no frames, and a warning of the replaced nodes", frames, warnings, err)
 	}
 }
