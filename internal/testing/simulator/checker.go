@@ -138,7 +138,8 @@ func (c *checker) checkDurability() {
 		return isLacking && c.lostCopy != lostCopy{member.ID, last}
 	})
 	// A child shard inherits its history, and holds it by its own rule from its first commit on.
-	if last.Sequence > 0 && len(c.configuration.AckSet) > 0 && !isRuleMet(c.configuration, holders) {
+	isInherited := c.clusterShard != nil && c.clusterShard.creation != nil && c.clusterShard.creation.oracle.firstWriteAt == 0
+	if last.Sequence > 0 && !isInherited && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
 }

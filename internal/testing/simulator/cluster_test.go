@@ -7,6 +7,9 @@ import (
 	"testing/synctest"
 )
 
+// minCoverageSeedCount must not exceed the lowest count with which the simulator stage of .ci/run runs a cluster test.
+const minCoverageSeedCount = 100
+
 // addBubble returns run, with each seed in a bubble of its own.
 func addBubble(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) func(uint64, io.Writer) (Statistics, error) {
 	return func(seed uint64, trace io.Writer) (statistics Statistics, err error) {
@@ -25,7 +28,7 @@ func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, erro
 		}
 	})
 	totals := runSeedRange(t, addBubble(t, run), count)
-	if totals["seeds"] < defaultSeedCount || *isSafetyOnly {
+	if totals["seeds"] < minCoverageSeedCount || *isSafetyOnly {
 		return
 	}
 	for _, name := range expectedNames {

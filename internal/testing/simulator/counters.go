@@ -235,7 +235,8 @@ func (c *counters) checkIncrements(key string, owner *simulation, writes []count
 			owner.failf("P1", "request=%q has tokens=%v, and is not in the history", sent.text, sent.tokens)
 		}
 		for _, token := range sent.tokens {
-			if c.shards[token.Shard].hasLostFrame(token.GTID) { // The token of a retry may name a configuration frame.
+			// The token of a retry may name a later configuration frame.
+			if token.Sequence > write.sequence && c.shards[token.Shard].hasLostConfiguration(token.GTID) {
 				continue
 			}
 			id, isValid := token.GTID, token.Shard == owner.clusterShard.shardIndex
@@ -254,8 +255,10 @@ func (c *counters) checkIncrements(key string, owner *simulation, writes []count
 	}
 }
 
-// hasLostFrame reports whether a forced failover has removed the committed frame that ends at id.
-func (s *simulation) hasLostFrame(id gtid.GTID) bool {
-	hasFrame := func(b *branch) bool { return int(id.Sequence) < len(b.history) && b.history[id.Sequence].GTID == id }
+// hasLostConfiguration reports whether id ends a committed configuration frame that a forced failover has removed.
+func (s *simulation) hasLostConfiguration(id gtid.GTID) bool {
+	hasFrame := func(b *branch) bool {
+		return int(id.Sequence) < len(b.history) && b.history[id.Sequence].GTID == id && s.checker.configurations[b.history[id.Sequence]] != ""
+	}
 	return slices.ContainsFunc(s.checker.branches, hasFrame) && !hasFrame(s.checker.branch)
 }

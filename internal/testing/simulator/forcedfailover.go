@@ -45,6 +45,9 @@ func (c *controller) startRecovery(request adminapi.Request) {
 	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(view) {
 		return
 	}
+	if !plan.IsRebuild {
+		c.recordGapWarning(request, plan.Report.History)
+	}
 	c.recoveryCount++
 	request.ID = fmt.Sprintf("recovery-%03d", c.recoveryCount)
 	o := c.startOperation(request, adminapi.Step{Recovery: &plan.Report, Forks: c.listKnownForks()})

@@ -146,8 +146,8 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 				continue
 			}
 			end, recovered := p.log.Last(), other.store.record.Epoch
-			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() {
-				continue // The other side's own forced failover may have replaced this log.
+			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() && !other.checker.contains(end) {
+				continue // The other side's own forced failover need not keep this log.
 			}
 			for !sp.child.checker.branches[0].contains(end) || end.Epoch.Generation() >= sp.request.ChildEpoch.Generation() {
 				end = s.checker.previous[end]

@@ -119,7 +119,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 	}
 	arguments := []string{"-test.run=" + m.seedTestName, "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
 	if m.isRedundant {
-		arguments = []string{"-test.skip=Replays|ClusterSeeds|LossSeeds|AccountSeeds|Split.*Seeds", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
+		arguments = []string{"-test.skip=Replays|ClusterSeeds|LossSeeds|AccountSeeds|ImposedForkSeeds|Split.*Seeds", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
 	} else if m.testName != "" {
 		arguments = []string{"-test.run=" + m.testName}
 	}

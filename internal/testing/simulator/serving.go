@@ -38,6 +38,8 @@ type clusterShard struct {
 	creation *splitter
 	// forkRefusedAt is when the shard's payments last forbade a fork.
 	forkRefusedAt time.Duration
+	// hasGapWarning is true once a recovery has warned that the other side of a split may keep more transactions.
+	hasGapWarning bool
 	// frames holds each frame that a primary has built, and databases the contents of storage after each.
 	frames    map[gtid.Position]builtFrame
 	databases map[gtid.Position]*database

@@ -398,7 +398,7 @@ func (c *cluster) finishSplits() {
 func (sp *splitter) waitForFork() {
 	child, isDecided := sp.child, func() bool { return !sp.getState().AwaitsFork() }
 	if !sp.runUntil(resumeTimeout, isDecided) {
-		isRefused := sp.now-sp.source.clusterShard.forkRefusedAt < time.Second
+		isRefused := sp.now-sp.source.clusterShard.forkRefusedAt < time.Second && sp.mayRefuseFork()
 		if !isRefused && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
 			child.failf("convergence", "the split has not forked: %s%s", sp.observe().Advance().Pending, child.describeShard())
 		}

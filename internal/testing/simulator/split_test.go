@@ -27,7 +27,7 @@ func TestForkLossSeeds(t *testing.T) {
 
 func TestSplitSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	requireExactReplays(t, addBubble(t, RunSplits), 1)
+	requireExactReplays(t, addBubble(t, RunSplits), (*scenarioSeedCount+2)/3)
 }
 
 // A scenario's logs hold a few seconds of writes, or all.
