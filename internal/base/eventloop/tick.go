@@ -40,9 +40,7 @@ func (p *Pool) runAsHelper(jobs []Job) (isBehind bool) {
 	for p.queue.length > 0 && time.Since(startedAt) < maxHelpDuration {
 		batch := p.removeBatch(buffer[:])
 		p.startWorkerAndUnlock()
-		for _, job := range batch {
-			job.Run()
-		}
+		p.runBatch(batch)
 		p.mutex.Lock()
 	}
 	p.helperCount--
