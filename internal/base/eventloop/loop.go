@@ -67,16 +67,11 @@ type Loop struct {
 func Start(poller Poller, pacer Pacer) *Loop {
 	// The polling goroutine is a worker too. Go polls other sockets, such as
 	// those of replication, only on a processor that has nothing to run.
-	l := &Loop{poller: poller, pacer: pacer, workers: newLoopPool(max(1, runtime.GOMAXPROCS(0)*3/4-1))}
+	workerCount := max(1, runtime.GOMAXPROCS(0)*3/4-1)
+	l := &Loop{poller: poller, pacer: pacer, workers: NewPool(PoolOptions{MinWorkerCount: workerCount, MaxWorkerCount: workerCount})}
+	l.workers.batchLength, l.workers.hasLanes = loopBatchLength, true
 	l.polling.Go(l.poll)
 	return l
-}
-
-func newLoopPool(workerCount int) *Pool {
-	pool := NewPool(PoolOptions{MinWorkerCount: workerCount, MaxWorkerCount: workerCount})
-	pool.batchLength, pool.hasLanes = loopBatchLength, true
-	pool.batchLimit.Store(loopBatchLength)
-	return pool
 }
 
 // Add takes over connection, runs task for it, and closes it when task returns.

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,8 +12,6 @@ const (
 	adjustmentInterval = time.Millisecond
 	// timeSlice is how long a worker keeps its processor from other goroutines, such as those of replication.
 	timeSlice = 250 * time.Microsecond
-	// maxBatchDuration shortens the batches of slow jobs, such as reads of full buffers. Polls and other lanes wait for a batch.
-	maxBatchDuration = 500 * time.Microsecond
 	// maxUnusedWorkerCount is how far a raised limit stays above the number of workers.
 	maxUnusedWorkerCount = 2
 )
@@ -36,9 +33,8 @@ type PoolOptions struct {
 // while processors are idle, and falls when none is.
 type Pool struct {
 	options PoolOptions
-	// A worker takes batchLength jobs at a time, or batchLimit while they are slow.
+	// A worker takes batchLength jobs at a time.
 	batchLength         int
-	batchLimit          atomic.Int32
 	countIdleProcessors func() int
 	// hasLanes is set for the workers of a Loop, whose order holds only within each Lane.
 	hasLanes bool
@@ -87,29 +83,10 @@ func (p *Pool) submitAndRunBatch(jobs []Job) (isBehind bool) {
 	batch := p.removeBatch(buffer[:])
 	isBehind = p.queue.length > 0
 	p.startWorkerAndUnlock()
-	p.runBatch(batch)
-	return isBehind
-}
-
-// runBatch fits the next batches into maxBatchDuration.
-func (p *Pool) runBatch(batch []Job) {
-	if len(batch) == 0 {
-		return
-	}
-	if p.batchLength == 1 {
-		batch[0].Run()
-		return
-	}
-	startedAt := time.Now()
 	for _, job := range batch {
 		job.Run()
 	}
-	limit := int(p.batchLimit.Load())
-	if duration := time.Since(startedAt); duration > maxBatchDuration {
-		p.batchLimit.Store(int32(max(1, time.Duration(len(batch))*maxBatchDuration/duration)))
-	} else if limit < p.batchLength && len(batch) >= limit && duration < maxBatchDuration/2 {
-		p.batchLimit.Store(int32(min(2*max(1, limit), p.batchLength)))
-	}
+	return isBehind
 }
 
 func (p *Pool) hasRunnableJob() bool {
@@ -138,7 +115,9 @@ func (p *Pool) runWorker() {
 	var buffer [loopBatchLength]Job
 	yieldedAt := time.Now()
 	for batch := p.takeBatch(buffer[:], true); len(batch) > 0; batch = p.takeBatch(buffer[:], false) {
-		p.runBatch(batch)
+		for _, job := range batch {
+			job.Run()
+		}
 		// Go has no priorities, and queues a woken goroutine behind its waker.
 		if time.Since(yieldedAt) >= timeSlice {
 			runtime.Gosched()
@@ -163,9 +142,7 @@ func (p *Pool) takeBatch(buffer []Job, isNewWorker bool) []Job {
 	return nil
 }
 
-func (p *Pool) removeBatch(buffer []Job) []Job {
-	return p.queue.remove(buffer[:max(1, p.batchLimit.Load())])
-}
+func (p *Pool) removeBatch(buffer []Job) []Job { return p.queue.remove(buffer[:p.batchLength]) }
 
 func (p *Pool) addLocked(job Job) {
 	var lane *Lane

@@ -70,7 +70,7 @@ func TestHelperStartsWorkerOnlyForBacklogOrSlowJobs(t *testing.T) {
 			isHeldBack, isLeftBehind bool
 		}{{maxHelperBacklog - 1, 0, true, false}, {maxHelperBacklog, 0, false, false}, {maxHelperBacklog - 1, maxHelpDuration, true, true}} {
 			var runCount atomic.Int64
-			loop := &Loop{workers: newLoopPool(1)}
+			loop := &Loop{workers: NewPool(PoolOptions{MinWorkerCount: 1, MaxWorkerCount: 1})}
 			loop.BeginHelp()
 			for range c.jobCount {
 				loop.Submit(jobFunc(func() { runCount.Add(1); time.Sleep(c.jobDuration) }))
@@ -80,35 +80,6 @@ func TestHelperStartsWorkerOnlyForBacklogOrSlowJobs(t *testing.T) {
 			if time.Sleep(time.Second); isHeldBack != c.isHeldBack || isLeftBehind != c.isLeftBehind || runCount.Load() != int64(c.jobCount) {
 				t.Errorf("is_held_back=%t, is_left_behind=%t and run_count=%d, expected %+v", isHeldBack, isLeftBehind, runCount.Load(), c)
 			}
-		}
-	})
-}
-
-type laneJobFunc struct {
-	jobFunc
-	lane *Lane
-}
-
-func (j laneJobFunc) GetLane() *Lane { return j.lane }
-
-func TestSlowJobsShortenTheBatchesThatAnotherLaneWaitsFor(t *testing.T) {
-	const slowDuration = 2 * maxBatchDuration
-	synctest.Test(t, func(t *testing.T) {
-		pool := newLoopPool(1)
-		for range 10 * loopBatchLength {
-			pool.Submit(jobFunc(func() { time.Sleep(slowDuration) }))
-		}
-		time.Sleep(2*loopBatchLength*slowDuration + slowDuration/2)
-		submittedAt, delay := time.Now(), make(chan time.Duration)
-		pool.Submit(laneJobFunc{func() { delay <- time.Since(submittedAt) }, new(Lane)})
-		if actual := <-delay; actual > 2*slowDuration {
-			t.Errorf("the job of another lane waited for duration=%v, expected at most %v", actual, 2*slowDuration)
-		}
-		for range 10 * loopBatchLength {
-			pool.Submit(jobFunc(func() {}))
-		}
-		if time.Sleep(time.Second); pool.batchLimit.Load() != loopBatchLength {
-			t.Errorf("batch_limit=%d after fast jobs, expected %d", pool.batchLimit.Load(), loopBatchLength)
 		}
 	})
 }

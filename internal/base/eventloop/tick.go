@@ -40,7 +40,9 @@ func (p *Pool) runAsHelper(jobs []Job) (isBehind bool) {
 	for p.queue.length > 0 && time.Since(startedAt) < maxHelpDuration {
 		batch := p.removeBatch(buffer[:])
 		p.startWorkerAndUnlock()
-		p.runBatch(batch)
+		for _, job := range batch {
+			job.Run()
+		}
 		p.mutex.Lock()
 	}
 	p.helperCount--
