@@ -38,9 +38,9 @@ var (
 	// ErrUncertain means that a write may or may not have been committed.
 	// Repeating it with the same payment key or request id settles that.
 	ErrUncertain = errors.New("outcome of the write is unknown")
-	// ErrOverloaded means that the account exceeds its share of the primary or its rate limit. The client does not repeat such a
+	// ErrOverloaded means that the primary is too slow for the load, or that the account exceeds its share or rate limit. The client does not repeat such a
 	// call: do so after a pause. For a write the error is also ErrUncertain, because an earlier call may have executed it.
-	ErrOverloaded = errors.New("account exceeds its share")
+	ErrOverloaded = errors.New("overloaded")
 	// ErrPending means that the call has ended while a payment waits for the shard of its payee. The payer is debited, and the
 	// cluster will credit the payee or refund the payer by itself. The error is also ErrUncertain. Repeating the call reports which.
 	ErrPending = errors.New("payment is pending")

@@ -59,6 +59,23 @@ write for each packet, as a served one does. The kept design refuses within 1 s,
 On the busy machine, alternating closed loops of one account gave 130,000, 238,000 and 224,000 payments/s before, and 238,000, 199,000 and 212,000 after, which is too disturbed
 to rank them. At 20,000 unpipelined payments/s the primary took 0.99, 1.23 and 1.27 cores before, and 1.26, 1.20 and 1.19 after.
 
+### Two later attempts for 1,000 connections on a gateway
+
+The voters, the gateway and both loads shared four cores of a machine with a load average of 45 to 450, so only the pairs compare. Each run offered twice the capacity in writes for 6 s.
+
+| Design | Light account's median (ms) | Its p99 (ms) | Served (%) | Runs in which requests of the heavy account timed out |
+|---|---|---|---|---|
+| Unchanged | 87, 72, 78, 40, 52 | 319, 504, 283, 171, 182 | 53, 65, 68, 80, 67 | 3 of 5 |
+| Batches of the event loop last at most 0.5 ms, not 16 jobs | 36, 37, 33, 29, 30 | 174, 295, 190, 135, 89 | 68, 25, 29, 52, 80 | 3 of 5 |
+| Instead, every client is refused while its oldest request is 250 ms beyond late | 34, 39, 61 | 173, 219, 2,212 | 46, 52, 48 | 3 of 3 |
+| Both | 27, 31, 37 | 116, 121, 342 | 59, 41, 51 | 2 of 3 |
+
+The light account waits for polls, and the poller runs 16 reads of full buffers between two. Shorter batches lowered its latency in every pair, but served less in three. The commit
+"Shorten the event loop's batches while its jobs are slow" has them; they need a run on an idle machine. The timeouts suggest that the shared upstream's queue outgrows the request timeout
+of 1.75 s, but refusing more did not end them.
+
+Alternating closed loops of one account on those cores gave 273,000, 205,000 and 269,000 payments/s before fair shares, and 327,000, 199,000 and 243,000 with them, which does not rank them either.
+
 ## Wrong guesses
 
 - A refusal ended only once the connection's output was idle. With queued replies that was rare under load, and 20% of the capacity was served on the busy machine. It is 69% with "not blocked".

@@ -34,3 +34,14 @@ Three alternating runs; the rows below the fourth used a second cluster at the s
 
 The first plan was to raise and lower `GOMAXPROCS` with the load. It would gain almost nothing beside the ticks, and one processor triples the p99, probably because the collector then shares it.
 Ticks of 0.5 ms take 0.3 ms off the median for about 2 µs, but send the primary 60% more batches, whose cost there was not measured.
+
+## Capacity and failures
+
+On four cores of the busy machine, alternating closed loops of valkey-go gave 123,000, 141,000 and 133,000 payments/s without ticks, and 127,000, 130,000 and 137,000 with them.
+A churn run there with go-redis at 6,000/s, three faults and three switchovers failed no payment, and verified all 342,000. It had no run without ticks beside it.
+
+## What remains
+
+**The target of 18 µs is missed.** A profile on the busy machine counted 2.3 system calls a payment, of which a `recvfrom` and a `sendto` are necessary. They took 7% and 32%, and `epoll_pwait` 4%.
+That puts the floor at about 11 µs, as the [C echo](streaming-gateway.md#processor-time) did. Go's scheduler is down to 5%, and allocation takes 5%.
+The rest is flat: no function of the gateway has over 1.6%, and the largest are those that first touch a part of a connection or request. Reaching 18 µs would mean halving all of that.

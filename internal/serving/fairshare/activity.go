@@ -51,3 +51,11 @@ func (a *Activity) GetMaxDelay() time.Duration {
 	}
 	return MaxSoleDelay
 }
+
+// DescribeRefusal names the cause of refusing the account's late requests. server names what has delayed them.
+func (a *Activity) DescribeRefusal(server string) string {
+	if a.GetMaxDelay() == MaxSoleDelay {
+		return "the " + server + " is too slow for the rate of requests; no other account is using it"
+	}
+	return "the account exceeds its share of the " + server
+}

@@ -27,8 +27,8 @@ type operation struct {
 	burstIndex, pauseIndex uint64
 	// isLargeWrite is the result of IsLargeWrite. Any shard can answer an operation that isKeyless.
 	isLargeWrite, isKeyless bool
-	// isExcess is set if the operation exceeds its account's share of the gateway.
-	isExcess bool
+	// exceededShare is nil unless the operation exceeds its account's share of the gateway.
+	exceededShare *share
 	// redirectCount counts the moves of a keyless operation to another shard.
 	redirectCount int
 	// startsWatch is set on each WATCH. requiresWatch is set on the transaction that follows them, until that has its EXEC.

@@ -179,7 +179,9 @@ func (s *session) addOperation(added *operation) {
 	default:
 		added.identity, added.receivedAt, added.burstIndex, added.pauseIndex = s.identity, s.receivedAt, s.burstIndex, s.pauseIndex
 		if s.hasNewInput && !added.isKeyless {
-			s.hasNewInput, added.isExcess = false, s.shouldShed(added.shard)
+			if s.hasNewInput = false; s.shouldShed(added.shard) {
+				added.exceededShare = s.share
+			}
 		}
 		s.pipeline.add(added)
 		return

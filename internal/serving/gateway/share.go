@@ -13,8 +13,6 @@ import (
 
 // This file refuses the excess of an account that overloads the gateway itself, which no node can see.
 
-var overloadReply = routing.EncodeError(errorcode.FormatOverload("the account exceeds its share of the gateway"))
-
 // share is one account's part of the gateway. Its upstreams are its own too.
 type share struct {
 	lane     eventloop.Lane
@@ -79,8 +77,8 @@ func (p *pipeline) findOldest(shard int) (*operation, *upstream) {
 // refuseExcessLocked finishes added, and reports true, if it or an earlier operation of its batch exceeds the share.
 func (p *pipeline) refuseExcessLocked(added *operation) bool {
 	reply := added.GetOverloadReply()
-	if added.isExcess && !added.IsSkipped() {
-		reply = overloadReply
+	if added.exceededShare != nil && !added.IsSkipped() {
+		reply = routing.EncodeError(errorcode.FormatOverload(added.exceededShare.activity.DescribeRefusal("gateway or the shard behind it")))
 	}
 	if reply != nil {
 		added.RefuseForOverload(reply)

@@ -76,7 +76,7 @@ func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
 			clients.Go(func() {
 				replies := client.readReplies(roundCount * roundLength)
 				paidCount.Add(int64(strings.Count(replies, " ok ")))
-				refusedCount.Add(int64(strings.Count(replies, "-UNCERTAIN cause=overload")))
+				refusedCount.Add(int64(strings.Count(replies, "-UNCERTAIN cause=overload this attempt did nothing: the gateway or the shard behind it is too slow")))
 			})
 		}
 		clients.Wait()

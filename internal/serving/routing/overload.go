@@ -12,7 +12,7 @@ import (
 // The node refuses all later requests of the attempt. Those that are still unsent are excess too, and must not overtake a retry.
 
 // errOverloaded ends an attempt without a failure of the primary.
-var errOverloaded = errors.New("the account exceeds its share of the primary")
+var errOverloaded = errors.New("the primary has refused a request for an overload")
 
 // IsOverload reports whether the encoded reply has cause=overload.
 func IsOverload(reply []byte) bool {

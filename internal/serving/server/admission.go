@@ -12,8 +12,6 @@ import (
 	"example.com/cascade/internal/serving/fairshare"
 )
 
-var lateMessage = errorcode.FormatOverload("the account exceeds its share of the node")
-
 // admission refuses the requests of one connection that exceed its account's share. It belongs to the socket's task.
 //
 // A refusal extends to all later requests until the client can have seen it, because they must not overtake
@@ -55,7 +53,7 @@ func (a *admission) admit(call *command.Call) bool {
 		switch {
 		case a.refusal != nil:
 		case permit.takeQueued() && a.shouldShed(share, permit.class):
-			a.beginRefusal(lateMessage, share.metrics.lateRefusals)
+			a.beginRefusal(errorcode.FormatOverload(share.activity.DescribeRefusal("node")), share.metrics.lateRefusals)
 		case share.limiter != nil && !share.limiter.Allow():
 			a.beginRefusal(errorcode.FormatOverload(fmt.Sprintf("the account exceeds its rate_limit=%d", share.limiter.Burst())), share.metrics.limitRefusals)
 		}
