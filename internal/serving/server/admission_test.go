@@ -195,8 +195,8 @@ func TestDiskReadsAlternateBetweenAccounts(t *testing.T) {
 func TestSaturatingAccountsShareByPriority(t *testing.T) {
 	runServer(t, withUsers(config.Account{Name: "heavy"}, config.Account{Name: "preferred", Priority: 3}), func(f *fixture) {
 		heavy, preferred := f.connectSenders("heavy", 1, 2*slowLogCapacity), f.connectSenders("preferred", 1, 2*slowLogCapacity)
-		f.runLoad(slices.Concat(heavy, preferred), 0, 4*time.Second, 6*time.Second)
-		if ratio := float64(preferred[0].paidCount) / float64(heavy[0].paidCount); ratio < 2 || ratio > 5 {
+		f.runLoad(slices.Concat(heavy, preferred), 0, 4*time.Second, 14*time.Second)
+		if ratio := float64(preferred[0].paidCount) / float64(heavy[0].paidCount); ratio < 2.5 || ratio > 3.7 {
 			t.Errorf("paid_counts=%d and %d, expected a ratio of about 3", preferred[0].paidCount, heavy[0].paidCount)
 		}
 	})
