@@ -38,6 +38,10 @@ and 4,075 half payments stayed unrepaired. Forwarding those halves through the c
 controller sends it the same batches first. It would have debited a retry meanwhile, so it waits for the source's word that all channels agree.
 
 If the two sides keep *different* frames from before the fork, a payment between a moved and a kept slot is cut in two, and it is in no channel. Only the forced failover can prevent that, by giving both the same frames.
+`cascade reconcile` [reports the range](split.md#what-no-design-removes) where that has failed.
+
+The repair by heirs has an open fault. Once the source has its batch, its channel agrees, and nothing records that an heir has applied it too. If a second forced failover takes the heir back before that,
+the source reports its agreement again, and the heir resumes without the credit, as in `TestRepairOfChildIsRepeatedAfterItsSecondForcedFailover`. A fix needs the heir to compare its inherited ends with the source's first.
 
 | found by | fault | cause |
 |---|---|---|

@@ -51,3 +51,13 @@ Testers are models. After these fixes 1,200 seeds of `TestSplitSeeds`, with 2,14
 
 If the only copies of frames from before the fork are on voters that an operator has confirmed as lost, the surviving side cannot know those frames. If those voters then start and continue the other side,
 the two sides disagree on the shared history. Waiting for them would make one shard's recovery depend on machines that may be gone, so the command warns, and asks for a forced failover of that side too.
+
+That state is detected afterwards, but not repaired. Each side's primary records where the shared history ends, and `cascade reconcile` and `cascade status` compare the two. A side that lacks only the fork's own frame is not reported.
+
+| option | verdict |
+|---|---|
+| Refuse the returning voters | Not built. It discards all that their shard has acknowledged since the fork, and they can elect before they hear of the other side. |
+| Apply the missing halves from the other side's log | Not built. The side that lost them has served retries and other payments since, and the log may be purged. |
+| **Fail until the operator accepts the difference** | The acceptance is in the child's layout and names both ends, so it covers no later loss. A recovery of the child drops it, which only repeats the report. |
+
+`TestReconcileFailsUntilUnsharedHistoryIsAccepted` halves a payment with real processes, and finds it in the reported range. The report cannot tell whether the range holds a payment.

@@ -20,7 +20,11 @@ A forced failover can lose one half of a payment. The two shards then accept no
 further payments from that payer's shard to that payee's, and this command lists
 each half payment. --repair replays each lost credit, and restores each lost debit
 with its payment record, even if that overdraws the payer. It is safe to interrupt
-and to repeat. With --dry-run it only lists what it would repair.`
+and to repeat. With --dry-run it only lists what it would repair.
+
+The command also fails if a forced failover has left the two shards of a split
+with different transactions from before it, and names their range. No repair finds
+the half payments in those. Correct their balances, and then pass --accept-unshared.`
 
 func newReconcileCommand() *cobra.Command {
 	request := &adminapi.Request{Kind: adminapi.KindReconcile}
@@ -30,10 +34,13 @@ func newReconcileCommand() *cobra.Command {
 		Long:  reconcileHelp,
 		Args:  cobra.NoArgs,
 	}, request, func(request *adminapi.Request, _ []string, _ *adminFlags) error {
-		request.Repair, request.DryRun = request.Repair && !request.DryRun, false // The check is the preview.
+		if request.DryRun { // The check is the preview.
+			request.Repair, request.AcceptUnshared, request.DryRun = false, 0, false
+		}
 		return nil
 	})
 	command.Flags().BoolVar(&request.Repair, "repair", false, "complete each half payment")
+	command.Flags().IntVar(&request.AcceptUnshared, "accept-unshared", 0, "stop reporting the transactions that this `shard` and the source of its split do not share")
 	return command
 }
 

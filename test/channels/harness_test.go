@@ -143,11 +143,17 @@ func isSettled(state channel.State) bool {
 // run runs `cascade COMMAND_LINE --dir DIRECTORY`, which must succeed.
 func (h *harness) run(commandLine string) string {
 	h.Helper()
-	output, err := exec.CommandContext(h.ctx, devtest.BuildBinary(h), append(strings.Fields(commandLine), "--dir", h.Directory)...).CombinedOutput()
+	output, err := h.tryRun(commandLine)
 	if err != nil {
 		h.Fatalf("cascade %s: %v\n%s", commandLine, err, output)
 	}
-	return string(output)
+	return output
+}
+
+// tryRun is run for a command that may fail.
+func (h *harness) tryRun(commandLine string) (string, error) {
+	output, err := exec.CommandContext(h.ctx, devtest.BuildBinary(h), append(strings.Fields(commandLine), "--dir", h.Directory)...).CombinedOutput()
+	return string(output), err
 }
 
 // listVoters returns the voters of shard.

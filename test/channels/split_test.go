@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -110,11 +111,62 @@ func TestRepairPassesMovedAccountsAfterAnImposedFork(t *testing.T) {
 	h.run("force-failover 0 --accept-data-loss --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
 	h.check(h.StartProcesses(childNodes...))
 
-	if output := h.run("reconcile --repair"); !strings.Contains(output, "repaired 2 half payments") {
+	output, err := h.tryRun("reconcile --accept-unshared 2 --dry-run")
+	const unshared = "shards 0 and 2 have different transactions from before their split: only shard 2 has those after gtid="
+	if err == nil || !strings.Contains(output, unshared) {
+		t.Errorf("cascade reconcile has error=%v and output=%q, expected a failure with %q", err, output, unshared)
+	}
+	if output := h.run("reconcile --repair --accept-unshared 2"); !strings.Contains(output, "repaired 2 half payments") {
 		t.Errorf("cascade reconcile --repair has output=%q, expected 2 half payments", output)
 	}
 	h.expect(lostDebit, "[duplicate")
 	h.expect(lostCredit, "[duplicate")
 	h.expect("GET "+moved, "105")
 	h.expect("GET "+other, "95")
+}
+
+// The source loses a payment between a kept and a moved slot. The child's voters were confirmed as lost, but return with it.
+func TestReconcileFailsUntilUnsharedHistoryIsAccepted(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{ShardCount: 2, SpareHostCount: 1, Topology: filepath.Join("testdata", "two-regions.yaml")})
+	moved, kept := h.getTag(0, 0), h.getTag(0, 1)
+	h.expect("SETNX "+moved+" 100", "0", "1")
+	h.expect("SETNX "+kept+" 100", "0", "1")
+	h.run("verify") // It waits for every replica.
+
+	lostVoters := h.listNodes(0, "home")
+	h.check(h.Partition(lostVoters, h.listNodes(0, "east")))
+	h.expect(fmt.Sprintf("TRANSFER %shalved %[1]s %s 10", kept, moved), "[ok", "[duplicate")
+	h.splitTag(moved, 2)
+	childNodes := slices.Concat(h.listNodes(2, "home"), h.listNodes(2, "east"))
+	h.check(h.PowerLoss(lostVoters...))
+	h.check(h.Kill(childNodes...))
+	h.check(h.Heal())
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
+	h.check(h.StartProcesses(childNodes...))
+
+	const unshared = "shards 0 and 2 have different transactions from before their split: only shard 2 has those after gtid="
+	for _, commandLine := range []string{"reconcile --repair", "reconcile --accept-unshared 1", "reconcile"} {
+		if output, err := h.tryRun(commandLine); err == nil || !strings.Contains(output, unshared) {
+			t.Fatalf("cascade %s has error=%v and output=%q, expected a failure with %q", commandLine, err, output, unshared)
+		}
+	}
+	h.expect("GET "+kept, "100")
+	h.expect("GET "+moved, "110")
+	var warning string
+	for !strings.Contains(warning, unshared) { // A status omits the warning if a primary answers late.
+		h.check(h.ctx.Err())
+		warning, _ = h.tryRun("status")
+	}
+	t.Log(warning)
+	sequences := regexp.MustCompile(`--first \d+ --last \d+`).FindString(warning)
+	if output := h.run("inspect " + h.getPrimary(2) + " " + sequences); !strings.Contains(output, kept+"halved") {
+		t.Errorf("cascade inspect %s has output=%q, expected the payment", sequences, output)
+	}
+
+	h.run("reconcile --accept-unshared 2")
+	h.run("reconcile")
+	if output, _ := h.tryRun("status"); strings.Contains(output, unshared) {
+		t.Errorf("cascade status has output=%q after the acceptance", output)
+	}
 }

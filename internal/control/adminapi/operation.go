@@ -39,7 +39,7 @@ const (
 	KindRecoverStore   Kind = "recover_store"   // optional Shard, Region, AcceptDataLoss, ConfirmStopped, Rule
 	KindForceFailover  Kind = "force_failover"  // Shard, AcceptDataLoss, optional To, ConfirmStopped, Rule
 	KindFailoverRegion Kind = "failover_region" // Region, AcceptDataLoss, ConfirmStopped, optional Rule
-	KindReconcile      Kind = "reconcile"       // optional Repair
+	KindReconcile      Kind = "reconcile"       // optional Repair, AcceptUnshared
 	KindSplitShard     Kind = "split_shard"     // optional Shard, Slots
 )
 
@@ -84,6 +84,8 @@ type Request struct {
 	Members []topology.NodeSpec `json:"members,omitempty"`
 	// Repair makes a reconciliation complete the half payments that it finds.
 	Repair bool `json:"repair,omitempty"`
+	// AcceptUnshared, unless 0, is a child shard. The operator has corrected the transactions from before its fork that only one side has.
+	AcceptUnshared int `json:"accept_unshared,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 	// ConfirmStopped lists the nodes, hosts, zones and regions that the operator has stopped, and keeps stopped.

@@ -63,7 +63,7 @@ var kindSpecs = map[Kind]kindSpec{
 	KindFailoverRegion: {[]string{"region"}, []string{"accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 	KindForceFailover:  {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 	KindSplitShard:     {nil, []string{"shard", "slots"}, maxTimeout},
-	KindReconcile:      {nil, []string{"repair"}, fleetTimeout},
+	KindReconcile:      {nil, []string{"repair", "accept_unshared"}, fleetTimeout},
 }
 
 type field struct {
@@ -86,6 +86,7 @@ func (r Request) listFields() []field {
 		{"role", r.Role != "", func() any { return r.Role }},
 		{"rule", r.Rule != "", func() any { return r.Rule }},
 		{"repair", r.Repair, func() any { return true }},
+		{"accept_unshared", r.AcceptUnshared != 0, func() any { return r.AcceptUnshared }},
 		{"max_region_lag", r.MaxRegionLag != "", func() any { return r.MaxRegionLag }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
 		{"confirm_stopped", len(r.ConfirmStopped) > 0, func() any { return strings.Join(r.ConfirmStopped, ",") }},
@@ -145,6 +146,8 @@ func (r Request) Validate() error {
 		return fmt.Errorf("members has length=%d: expected at most %d", len(r.Members), MaxMemberCount)
 	case len(r.Slots) > maxSlotsLength:
 		return fmt.Errorf("slots has length=%d: one split moves at most %d ranges", len(r.Slots), split.MaxRangeCount)
+	case r.AcceptUnshared < 0:
+		return fmt.Errorf("accept_unshared=%d: expected a shard that a split has created", r.AcceptUnshared)
 	case r.Slots != "" && r.Shard == nil:
 		return errors.New("slots need one shard")
 	case len(r.ConfirmStopped) > MaxMemberCount:

@@ -64,6 +64,9 @@ func (t *task) reconcileShard(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("channel=%s: %w", id, err))
 		}
 	}
+	if err := t.checkSharedHistory(ctx, shards); err != nil {
+		failures = append([]error{err}, failures...) // JoinErrors keeps only the first ones.
+	}
 	if len(failures) > 0 {
 		return planner.JoinErrors(failures)
 	}

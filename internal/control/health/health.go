@@ -48,7 +48,7 @@ func (o Observation) BuildStatus() adminapi.Status {
 	status.Store, status.Warnings = o.describeStore()
 	spares, spareWarnings := o.describeSpares()
 	status.Spares, status.Splits = spares, o.describeSplits()
-	status.Warnings = slices.Concat(status.Warnings, spareWarnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
+	status.Warnings = slices.Concat(status.Warnings, o.listUnsharedHistories(), spareWarnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
 		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards), listClockWarnings(status.Shards, o.ControllerID))
 	return status
 }
@@ -70,6 +70,21 @@ func (o Observation) describeSplits() (statuses []adminapi.SplitStatus) {
 		}
 	}
 	return statuses
+}
+
+// listUnsharedHistories warns of each split between observed shards whose sides have different transactions from before the fork.
+func (o Observation) listUnsharedHistories() (warnings []string) {
+	for _, child := range o.Shards {
+		if child.Layout.Split == nil {
+			continue
+		}
+		if index := slices.IndexFunc(o.Shards, func(view planner.Shard) bool { return view.ID == child.Layout.Split.Source }); index >= 0 {
+			if unshared, _ := (planner.SplitView{Source: o.Shards[index], Child: child}).FindUnsharedHistory(); unshared != nil {
+				warnings = append(warnings, unshared.Error())
+			}
+		}
+	}
+	return warnings
 }
 
 // listSpaceWarnings names hosts and not nodes, since the nodes of many shards share a disk.

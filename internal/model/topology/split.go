@@ -1,6 +1,9 @@
 package topology
 
-import "example.com/cascade/internal/model/split"
+import (
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/split"
+)
 
 // SplitPhase is how far the controllers have taken a split.
 type SplitPhase string
@@ -25,6 +28,14 @@ type SplitState struct {
 	CancelReason string `json:"cancel_reason,omitempty"`
 	// Fork is set from SplitForked on.
 	Fork *split.Fork `json:"fork,omitempty"`
+	// AcceptedEnds is zero unless the sides have different transactions from before the fork, and an operator has accepted that.
+	AcceptedEnds ForkEnds `json:"accepted_ends,omitzero"`
+}
+
+// ForkEnds holds split.Fork.Last as each side of a split records it.
+type ForkEnds struct {
+	Source gtid.GTID `json:"source"`
+	Child  gtid.GTID `json:"child"`
 }
 
 // AwaitsFork reports whether s, which may be nil, has neither forked nor been canceled.
