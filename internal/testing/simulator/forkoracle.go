@@ -146,7 +146,7 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 				continue
 			}
 			end, recovered := p.log.Last(), other.store.record.Epoch
-			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() && !other.checker.contains(end) {
+			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() && (!other.isChosenByRecovery(n) || !other.checker.contains(end)) {
 				continue // The other side's own forced failover need not keep this log.
 			}
 			for !sp.child.checker.branches[0].contains(end) || end.Epoch.Generation() >= sp.request.ChildEpoch.Generation() {
@@ -158,6 +158,16 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 		}
 	}
 	return ends
+}
+
+// isChosenByRecovery reports whether the shard's last forced failover continues the log of n.
+func (s *simulation) isChosenByRecovery(n *node) bool {
+	chosen := s.store.record.GetMembership().Current
+	if origin := s.store.record.Origin; origin != nil {
+		chosen = origin.Configuration
+	}
+	_, isChosen := chosen.FindMember(n.id)
+	return isChosen
 }
 
 // isSharedFrame reports whether p, after a forced failover that has committed nothing yet, may take position from the other
