@@ -11,7 +11,22 @@ The first release said so whenever every voter answered with a log, also when ev
 | Require that the restarted voters are all in one zone | Chosen. Every rule puts each write in two zones, whatever the ack set, and a process that has caught up since it started holds all that it has acknowledged. |
 
 The cost is that a recovery after a restore or a power loss needs `--accept-data-loss` although usually nothing is lost.
-Fencing restarts a replica, which would erase this evidence before a second attempt, so the node keeps it in memory.
+
+## Evidence across a fence
+
+Fencing restarts a replica, which erases this evidence. The node kept its last `CurrentAt` in memory for that, but that proved nothing
+once "since it started" meant the replica's start and not the process's. The controller kept the evidence for only one attempt, while the simulator kept it
+for all, so no seed failed. A tester, which is a model, froze the voters' disks for 16 s. The fence outlasted its 10 s timeout, the next attempt saw three
+restarted voters, and the shard stayed fenced until an operator consented to a loss.
+
+| option | result |
+|---|---|
+| Refuse before fencing while a disk is stalled | Rejected: the stall can begin after the check. |
+| The node also keeps the start time of its former replica | Rejected: the fence erases the membership and the children too. A later command would trust the logs, and miss a voter that the cluster file lacks. |
+| The operation keeps each node's whole status from before its fence | Chosen. It counts only for the same process, while that is fenced for this operation and its log is undamaged and no shorter. |
+
+With the tester's script, the recovery now succeeds in 12.7 s, of which 12 s are the stall. A new operation or another leading controller has no such
+evidence and [asks for consent](../docs/known-issues.md). To end that, the node would have to report its former status in a field of its own.
 
 ## A member of a replaced store
 

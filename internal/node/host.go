@@ -85,7 +85,7 @@ type Host struct {
 	isContactOverdue atomic.Bool
 	evidence         evidenceKeeper
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
-	// It shows a repeated recovery that the disk is not an old copy.
+	// With it, a repeated recovery still reports the time before which every write is kept.
 	currentAtFence atomic.Pointer[time.Time]
 
 	metrics     *metrics

@@ -191,7 +191,7 @@ type Recovery struct {
 	RestartedVoters []string `json:"restarted_voters,omitempty"`
 	// KnownLostCount is a lower bound on the acknowledged transactions lost.
 	KnownLostCount uint64 `json:"known_lost_count,omitempty"`
-	// LostEpoch is an epoch of an earlier forced failover that Source has missed, or 0.
+	// LostEpoch is an epoch of an earlier forced failover, or of the fork that created the shard, that Source has missed, or 0.
 	// Every write of its generation is lost.
 	LostEpoch gtid.Epoch `json:"lost_epoch,omitempty"`
 	Revocation

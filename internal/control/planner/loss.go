@@ -174,6 +174,10 @@ func describeRisk(report adminapi.Recovery) string {
 	if report.KnownLostCount > 0 {
 		causes = append(causes, fmt.Sprintf("no reachable node has the last %d transactions that are known to exist", report.KnownLostCount))
 	}
+	if report.LostEpoch.IsForked() {
+		causes = append(causes, fmt.Sprintf("%s lacks the fork of the split that created this shard with epoch=%d", report.Source, report.LostEpoch))
+		return fmt.Sprintf("%s, so every write that this shard has acknowledged may be lost, as may any of its source after %s", strings.Join(causes, ", and "), report.History.Last())
+	}
 	if report.LostEpoch != 0 {
 		causes = append(causes, fmt.Sprintf("%s has missed the forced failover that led to epoch=%d", report.Source, report.LostEpoch))
 		return fmt.Sprintf("%s, so every write acknowledged since that failover may be lost, as may any earlier one after %s, and writes that it discarded may return",
