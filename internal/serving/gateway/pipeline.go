@@ -242,10 +242,12 @@ func (p *pipeline) handleReply(answered *operation) {
 	default:
 		p.recordProgressLocked(answered)
 	}
-	if answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered) {
+	isAccepted := answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered)
+	isOverload := routing.IsOverload(answered.Reply) // The output may reuse the memory of a large reply once it is finished.
+	if isAccepted {
 		p.finishLocked(answered)
 	}
-	if routing.IsOverload(answered.Reply) {
+	if isOverload {
 		p.refuseUnsentLocked(answered)
 	}
 	p.advanceLocked()
