@@ -30,6 +30,7 @@ No change hid a wrong answer of the product. Nobody has reviewed the reviewer's 
 | The gateway's fixture dials a buffered socket | That is what the command uses. No assertion changed. |
 | The example's statements are compared by amount, and the test of its feed consumer is gone | The consumer is gone too. The order is now checked, and `test/ledger` checks the other fields. |
 | The benchmark compares the replicas of a tag's present shard | A run with splits has a tag on each side, so it compares both. |
+| `TestRepairPassesMovedAccountsAfterAnImposedFork` passes `--accept-unshared` | It first requires the new refusal, and expects the same balances. |
 
 `TestLibrariesFollowSplit` allows no error under the default failure timeout, so an election on a starved machine may fail it. That was not tried.
-Each test that `docs/known-issues.md` names exists.
+Each test that `docs/known-issues.md` names exists. The review ends at 13ae8aef.
