@@ -1,7 +1,7 @@
 # Review of the simulator since 379ef473
 
 **Problem.** Splits and accounts brought new exemptions into the oracles, and each could hide a fault. The reviewer, a model that wrote none of them,
-read every change to `internal/testing` and `.ci`. No second reviewer has read its replacements.
+read every change to `internal/testing` and `.ci` up to 13ae8aef. No second reviewer has read its replacements.
 
 ## Replaced
 
@@ -26,7 +26,7 @@ read every change to `internal/testing` and `.ci`. No second reviewer has read i
 | Account seeds accept a credit beside a refund before the repair (16efc5ff) | Only a credit from before a lossy recovery, which X9 reverses. The check after the repair has no exemption. Seed 656, its cause, no longer reaches it. |
 | The oracles read accounts and their declines (ba22934a) | The new declines have the same check as the old. |
 | Payment seeds skip the bound on a split's pause | Their bursts delay the child. `TestSplitSeeds` checked 14 pauses in 100 seeds. |
-| Routes lag; a canceled replacement hands over; `preferHostOf` names a planned successor | They follow the product, and relax no check. |
+| Routes lag; the simulated cleanup scans in ranges; a canceled replacement hands over; `preferHostOf` names a planned successor | They follow the product, and relax no check. |
 | Unordered frame times, blocked credits, seed 245, false confirmations | All are stricter than before. |
 | Eleven mutants have moved, `reconcile-no-debit` among them | Each breaks the same rule, and was run and caught. None was deleted or marked redundant. |
 | `F8-any-successor` has a second edit | A new comparison implies the old one, so the mutant must remove both. It is caught. |
