@@ -231,3 +231,21 @@ It showed no gain, and the shards depended on their starved voters for longer. T
 | Median 3 ms and p99 5 ms on one machine | Not changed | The wait for the frame is 1.5 ms and the second fsync 0.45, which also lengthens that wait. [More frames cost cores, and one fsync weakens a promise](frame-cost.md). They made no payment late, so I left them. |
 | Five voters on 1.7 cores | Not changed | [No part of the profile is large](frame-cost.md). One thread for each node saturates a primary. |
 | A winner that fails too: 70 ms | Not measured again on an idle machine | Two failovers in a row take 55 to 80 ms [in the stall run](stall-run.md). |
+
+## After splits, accounts and fair shares
+
+Did those features, the route subscriptions and the gateway's ticks cost the main job anything? 379ef473 and c09b8931 alternated on one 32-core machine, with the commands of [Failovers](../docs/performance.md#failovers) and of
+[Latency and capacity](../docs/performance.md#latency-and-capacity), and `--check-interval 100` for the latter. The columns are in the order of the runs.
+
+| | 379ef473 | c09b8931 | 379ef473 | c09b8931 | 379ef473 | c09b8931 |
+|---|---|---|---|---|---|---|
+| Time that the host withheld (processor seconds in about 90 s) | 33 | 669 | 5 | 1 | 1 | 1 |
+| Churn through a gateway: late (%) | 0.75 | 22.0 | 0 | 0 | 0 | 0 |
+| Its worst gap at a failure (ms) | 40 | 315 | 31 | 36 | 31 | 34 |
+| Its median (ms) | 7.8 | 25.7 | 8.3 | 8.5 | 7.5 | 8.2 |
+| Pipelined capacity (1,000/s) | 437 | 230 | 435 | 398 | 456 | 430 |
+| Median; p99 at 40,000/s (ms) | 6.1; 17.3 | 7.2; 15.4 | 4.8; 8.2 | 5.2; 9.5 | 4.8; 9.7 | 4.9; 9.5 |
+
+In both quiet pairs the later commit had 6 to 8% less capacity, and a worst gap that was 3 to 5 ms longer. Two pairs do not prove that, and no cause was sought. The counting for `top`, the admission of each account and the check of a slot's owner are new on that path.
+
+On earlier builds, runs with 19 and 44% withheld were about 7 and 91% late. Three runs of 0.4.0 between them, with 8, 17 and 41% withheld, were about 6, 34 and 72% late.
