@@ -18,6 +18,16 @@ type crossShardClient struct {
 	send sendFunc
 }
 
+// connectCrossShardClients connects each library directly and through a gateway.
+func connectCrossShardClients(t *testing.T, cluster *devcluster.Cluster) (clients []crossShardClient) {
+	for route, addresses := range map[string][]string{"direct": listSeeds(cluster), "gateway": {devtest.StartGateway(t, listSeeds(cluster))}} {
+		for _, l := range allClients {
+			clients = append(clients, crossShardClient{l.name + "-" + route, l.connect(t, settingsPrimary, addresses)})
+		}
+	}
+	return clients
+}
+
 func (c crossShardClient) expandKeys(text string) string {
 	return strings.NewReplacer("{ann}", "{ann}"+c.name, "{bob}", "{bob}"+c.name).Replace(text)
 }
@@ -45,12 +55,7 @@ func (c crossShardClient) expectBalances(t *testing.T, expected string) {
 
 func TestLibrariesPayBetweenShards(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, HasNoDelay: true})
-	var clients []crossShardClient
-	for route, addresses := range map[string][]string{"direct": listSeeds(cluster), "gateway": {devtest.StartGateway(t, listSeeds(cluster))}} {
-		for _, l := range allClients {
-			clients = append(clients, crossShardClient{l.name + "-" + route, l.connect(t, settingsPrimary, addresses)})
-		}
-	}
+	clients := connectCrossShardClients(t, cluster)
 	runWithEach := func(phase string, test func(t *testing.T, c crossShardClient)) {
 		for _, c := range clients {
 			t.Run(phase+"/"+c.name, func(t *testing.T) { test(t, c) })

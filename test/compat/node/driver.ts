@@ -31,12 +31,18 @@ function parseCommand(text: string): Command {
   return { name, operands, key: operands[name.startsWith("FCALL") ? 2 : 0] ?? "", isRead: name === "FCALL_RO" };
 }
 
+/** Flattens arrays, and maps into their keys and values. */
+function listItems(reply: unknown): unknown[] {
+  if (Array.isArray(reply)) return reply.flatMap(listItems);
+  return typeof reply === "object" && reply !== null && !(reply instanceof Error) ? listItems(Object.entries(reply)) : [reply];
+}
+
 export async function serveRequests(library: Library): Promise<never> {
   for await (const line of createInterface({ input: process.stdin })) {
     const [batching, ...commands] = line.split(";");
     try {
       const reply = await library[batching as keyof Library]?.(...commands.map(parseCommand));
-      console.log(`+${[reply].flat(3).join(" ").replaceAll("\n", "\\n")}`);
+      console.log(`+${listItems(reply).join(" ").replaceAll("\n", "\\n")}`);
     } catch (error) {
       console.log(`-${String(error).replaceAll("\n", " ")}`);
     }
