@@ -15,7 +15,9 @@ import (
 )
 
 func TestLibrariesFollowSplit(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{SpareHostCount: 2, Role: config.RoleReadWrite})
+	cluster := devtest.Start(t, devcluster.Options{SpareHostCount: 2, Role: config.RoleReadWrite, Configure: func(cluster *config.Cluster) {
+		cluster.Settings.FailureTimeout = 5 * time.Second // A direct library may get errors of its own from an election.
+	}})
 	seeds := listSeeds(cluster)
 	ctx, stopPayments := context.WithCancel(t.Context())
 	var running sync.WaitGroup
