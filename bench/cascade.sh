@@ -10,6 +10,7 @@
 #   stalls    steady, while the primary's process, its disk and two voters in turn stall for 200 ms
 #   pauses    steady, while the primary is stopped for 300 ms every 2.3 s. With --winner-event primary_lost,
 #             epoch_established or failover, the next voter that logs that event is stopped too.
+#   kill, pause  steady, and after 10 s the primary gets SIGKILL or SIGSTOP. It returns 3 s later.
 #   bad-link  steady, while the link between the primary and one voter is cut for 3 s at a time
 #   uncached  steady, while the nodes' files are evicted from the page cache every second
 #   cold      that scenario, beside a continuous backup
@@ -81,6 +82,13 @@ inject_pauses() {
 		kill -CONT "${stopped_pids[@]}"
 		exec {log_descriptor}<&-
 	done
+}
+
+# signal_primary SIGNAL FAULT ends the outage with that action of dev fault.
+signal_primary() {
+	kill "-$1" "$(list_nodes role primary pid | tail -1)"
+	sleep 3
+	inject_fault "$2" nodes
 }
 
 inject_bad_link() {
@@ -174,6 +182,8 @@ fi
 case $experiment in
 stalls) run_with_faults inject_stalls ;;
 pauses) run_with_faults inject_pauses ;;
+kill) run_bench --dir "$data/cluster" 2>&1 | call_during_load signal_primary KILL start ;;
+pause) run_bench --dir "$data/cluster" 2>&1 | call_during_load signal_primary STOP resume ;;
 bad-link) run_with_faults inject_bad_link ;;
 uncached) run_with_faults evict_page_cache ;;
 restart) run_with_faults inject_restarts ;;

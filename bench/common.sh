@@ -51,6 +51,19 @@ start_process() {
 	pids+=($!)
 }
 
+# call_during_load COMMAND... copies the output of cascade bench or peerbench. 10 s after
+# the line that announces the load, it calls COMMAND with that line as a further argument.
+call_during_load() {
+	local line
+	while read -r line; do
+		echo "$line"
+		if [[ $line =~ load\ starts|loaded\ [0-9]+\ keys ]]; then
+			sleep 10 # A Cascade process counts as starved for its first 10 s, and then waits longer for a primary.
+			"$@" "$line"
+		fi
+	done
+}
+
 # write_settings DIRECTORY KEY=VALUE... sets each key in the directory's cluster file.
 write_settings() {
 	local setting

@@ -28,6 +28,12 @@ type database interface {
 	readState(ctx context.Context) (paymentCount int, balances []int64, err error)
 }
 
+// connectionOptions say how to reach a database. Only TigerBeetle has a sessionCount.
+type connectionOptions struct {
+	addresses    []string
+	sessionCount int
+}
+
 // shape is a number of connections and of payments pipelined on each.
 type shape struct {
 	connectionCount, batchSize int
@@ -35,16 +41,18 @@ type shape struct {
 
 // system is a peer and the shapes that suit it best (journal/peer-comparison.md).
 type system struct {
-	open                 func(addresses []string) (database, error)
+	open                 func(connectionOptions) (database, error)
 	closedLoop, openLoop shape
 }
 
 var systems = map[string]system{
-	"postgres":         {openPostgres(false), shape{32, 1}, shape{32, 1}},
-	"postgres-barrier": {openPostgres(true), shape{16, 128}, shape{16, 128}},
-	"mysql":            {openMySQL, shape{32, 1}, shape{32, 1}},
-	"valkey":           {openValkey, shape{32, 128}, shape{16, 256}},
-	"etcd":             {openEtcd, shape{64, 128}, shape{64, 128}},
+	"postgres":            {openPostgres(false), shape{32, 1}, shape{32, 1}},
+	"postgres-barrier":    {openPostgres(true), shape{16, 128}, shape{16, 128}},
+	"mysql":               {openMySQL, shape{32, 1}, shape{32, 1}},
+	"valkey":              {openValkey, shape{32, 128}, shape{16, 256}},
+	"etcd":                {openEtcd, shape{64, 128}, shape{64, 128}},
+	"tigerbeetle":         {openTigerBeetle(false), shape{128, 128}, shape{1024, 128}},
+	"tigerbeetle-ordered": {openTigerBeetle(true), shape{128, 128}, shape{1024, 128}},
 }
 
 // waitForPrimary repeats findPrimary while the nodes start.

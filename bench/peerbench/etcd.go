@@ -17,10 +17,10 @@ type etcd struct {
 	members []*clientv3.Client
 }
 
-func openEtcd(addresses []string) (database, error) {
-	cluster := &etcd{failoverClient: failoverClient{nodeCount: len(addresses)}}
+func openEtcd(options connectionOptions) (database, error) {
+	cluster := &etcd{failoverClient: failoverClient{nodeCount: len(options.addresses)}}
 	// One client per member, because a shared one keeps using a paused member.
-	for _, address := range addresses {
+	for _, address := range options.addresses {
 		member, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
 		if err != nil {
 			return nil, err

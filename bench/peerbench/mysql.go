@@ -20,8 +20,8 @@ type mysql struct {
 	pool *sql.DB
 }
 
-func openMySQL(addresses []string) (database, error) {
-	pool, err := sql.Open("mysql", "bench@tcp("+addresses[0]+")/?multiStatements=true&interpolateParams=true")
+func openMySQL(options connectionOptions) (database, error) {
+	pool, err := sql.Open("mysql", "bench@tcp("+options.addresses[0]+")/?multiStatements=true&interpolateParams=true")
 	return &mysql{pool}, err
 }
 

@@ -28,9 +28,9 @@ type postgres struct {
 	connections []*pgconn.PgConn
 }
 
-func openPostgres(hasBarrier bool) func([]string) (database, error) {
-	return func(addresses []string) (database, error) {
-		return &postgres{url: "postgres://bench@" + addresses[0] + "/postgres?sslmode=disable", hasBarrier: hasBarrier}, nil
+func openPostgres(hasBarrier bool) func(connectionOptions) (database, error) {
+	return func(options connectionOptions) (database, error) {
+		return &postgres{url: "postgres://bench@" + options.addresses[0] + "/postgres?sslmode=disable", hasBarrier: hasBarrier}, nil
 	}
 }
 

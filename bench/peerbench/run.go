@@ -20,7 +20,7 @@ import (
 
 // runner measures one peer.
 type runner struct {
-	addresses        []string
+	connectionOptions
 	accountCount     int
 	rate             float64
 	warmup, duration time.Duration
@@ -45,7 +45,8 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&r.addresses, "address", nil, "the primary's `address`; all five for a failover of valkey or etcd")
+	flags.StringSliceVar(&r.addresses, "address", nil, "the primary's `address`; all five for tigerbeetle, and for a failover of valkey or etcd")
+	flags.IntVar(&r.sessionCount, "sessions", 2, "tigerbeetle: number of client sessions, which the connections share")
 	flags.IntVar(&r.accountCount, "accounts", 1_000_000, "number of accounts")
 	flags.Float64Var(&r.rate, "rate", 40_000, "payments per second in the steady scenario; a search also runs it if it is below the capacity")
 	flags.DurationVar(&r.warmup, "warmup", 2*time.Second, "unmeasured time before each run")
@@ -103,7 +104,7 @@ func (r *runner) prepare(ctx context.Context, systemName string) (err error) {
 		return err
 	}
 	r.workload, r.generator.Send = load.NewWorkload(r.report.Seed, r.accountCount), r.send
-	if r.db, err = r.system.open(r.addresses); err != nil {
+	if r.db, err = r.system.open(r.connectionOptions); err != nil {
 		return err
 	}
 	primaryIndex, err := waitForPrimary(ctx, r.db)

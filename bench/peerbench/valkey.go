@@ -26,9 +26,9 @@ type valkeyShard struct {
 	accountCount int
 }
 
-func openValkey(addresses []string) (database, error) {
-	shard := &valkeyShard{failoverClient: failoverClient{nodeCount: len(addresses)}}
-	for _, address := range addresses {
+func openValkey(options connectionOptions) (database, error) {
+	shard := &valkeyShard{failoverClient: failoverClient{nodeCount: len(options.addresses)}}
+	for _, address := range options.addresses {
 		// WAITAOF blocks its connection, so each call takes one from a pool.
 		node, err := valkey.NewClient(valkey.ClientOption{
 			InitAddress: []string{address}, ForceSingleClient: true, DisableAutoPipelining: true, DisableCache: true, DisableRetry: true,
