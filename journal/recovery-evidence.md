@@ -23,10 +23,18 @@ restarted voters, and the shard stayed fenced until an operator consented to a l
 |---|---|
 | Refuse before fencing while a disk is stalled | Rejected: the stall can begin after the check. |
 | The node also keeps the start time of its former replica | Rejected: the fence erases the membership and the children too. A later command would trust the logs, and miss a voter that the cluster file lacks. |
-| The operation keeps each node's whole status from before its fence | Chosen. It counts only for the same process, while that is fenced for this operation and its log is undamaged and no shorter. |
+| The operation keeps each node's whole status from before its fence | Built first. With the tester's script, the recovery succeeded in 12.7 s, of which 12 s are the stall. A new operation or another leading controller had no such evidence, and the simulator did not run that code. |
+| The node reports its former status in a field of its own | Chosen. The restart that is the fence passes it to the next replica, and no other restart does. That replica reports it until it boots, and only while its log is undamaged and no shorter. |
 
-With the tester's script, the recovery now succeeds in 12.7 s, of which 12 s are the stall. A new operation or another leading controller has no such
-evidence and [asks for consent](../docs/known-issues.md). To end that, the node would have to report its former status in a field of its own.
+**The evidence alone is not enough for a later command.** It proves that a node holds what it has acknowledged, but not that the shard has stayed where it was.
+A forced failover may have moved the voters to another region, while its fence reached the old voters and their answers were lost. If the store and that region then fail, the old voters are all
+fenced, caught up and complete, and "no acknowledged write is lost" would be false. No fenced node can know whether the first command stored a record.
+
+So evidence of another command's fence counts only if the usual proof holds with every node of the layout as a voter. Any write of a later history is then on a node that answers, and has caught up since its start.
+The price is that a dead reader makes the second command ask for consent. The same operation, on any controller, needs only the voters: it finds its own record in the store, and refuses a store that is an old copy.
+Nodes of release 0.4.0 report no evidence, and count as restarted.
+
+`TestFenceEvidenceHidesNoRecoveryOntoOtherNodes` is that case, and catches the mutant `S3-foreign-fence`.
 
 ## A member of a replaced store
 

@@ -137,9 +137,6 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 	if status.Durable.GetConflictingOrigin() != nil {
 		status.Detail = "fenced: a later forced failover, from another store, has continued the shard with another history"
 	}
-	if currentAt := h.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {
-		status.CurrentAt = *currentAt
-	}
 	return status
 }
 
@@ -199,8 +196,9 @@ func (h *Host) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest
 
 func (r *ReplicaRuntime) startAdoption(request nodeapi.AdoptStoreRequest) {
 	if request.NeedsRestart(r.host.directory.State()) {
-		r.host.currentAtFence.Store(new(r.host.GetStatus().CurrentAt))
-		r.stop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, rand.Uint64())))
+		var status shard.Status
+		r.step(func(replica *protocol.Replica) { status = replica.GetStatus() })
+		r.stop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, shard.NewIncarnation(nil, rand.Uint64()), status))
 	} else {
 		r.step(func(replica *protocol.Replica) { replica.AdoptStore(request.StoreID) })
 		r.viewChanged.Notify() // The replica has ignored that store's record until now.

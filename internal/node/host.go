@@ -24,6 +24,7 @@ import (
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/slotload"
 	"example.com/cascade/internal/model/topology"
@@ -84,9 +85,6 @@ type Host struct {
 	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
 	isContactOverdue atomic.Bool
 	evidence         evidenceKeeper
-	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
-	// With it, a repeated recovery still reports the time before which every write is kept.
-	currentAtFence atomic.Pointer[time.Time]
 
 	metrics     *metrics
 	events      eventLog
@@ -99,8 +97,9 @@ type Host struct {
 	loadMeter   slotload.Meter
 
 	outdatedReader outdatedReader
-	// ownsIncarnation is that of protocol.Options, for the next runtime.
+	// ownsIncarnation and fenceEvidence are those of protocol.Options, for the next runtime.
 	ownsIncarnation bool
+	fenceEvidence   *shard.FenceEvidence
 }
 
 // Run runs a node until ctx ends, then hands over the primary role if it has
@@ -180,7 +179,7 @@ func (h *Host) runRuntimes(ctx context.Context) error {
 		err := run(ctx)
 		if restart := lifecycle.FindRestart(err); restart != nil {
 			h.Logger.Info("restarting the replica", "reason", restart.Reason)
-			h.ownsIncarnation, err = restart.KeepsIncarnation, restart.Change(h.directory)
+			h.ownsIncarnation, h.fenceEvidence, err = restart.KeepsIncarnation, restart.FenceEvidence, restart.Change(h.directory)
 		}
 		if err != nil {
 			return err

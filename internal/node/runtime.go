@@ -140,6 +140,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 		State:            h.directory.State(),
 		HostMarks:        h.getHostMarks(),
 		OwnsIncarnation:  h.ownsIncarnation,
+		FenceEvidence:    h.fenceEvidence,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Timeouts:         timeouts.Compute(settings.FailureTimeout, timeouts.DefaultClientTimeout),
 		MinAckSetSize:    settings.MinAckSetSize,

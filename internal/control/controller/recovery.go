@@ -69,7 +69,7 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	if shard.IsStoreCurrent() {
 		step.StoreID = shard.Record.StoreID
 	}
-	_, err := c.buildRecovery(ctx, request, step, shard)
+	_, err := c.buildRecovery(ctx, request, step, shard.RestoreFenceEvidence(""))
 	return cmp.Or(shard.CheckNoHiddenPrimary(), err)
 }
 
@@ -176,13 +176,12 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if err := cmp.Or(t.checkNotRepeated(shard, storeID), shard.CheckNoHiddenPrimary(), probeErr); err != nil {
 		return "", err
 	}
-	shard = t.fenceEvidence.Restore(shard, storeID)
+	shard = shard.RestoreFenceEvidence(storeID)
 	// Fencing stops a working primary, so check first that the recovery can succeed.
 	if _, pending, err := t.reviseRecovery(ctx, shard); pending != "" || pendingProbe != "" || err != nil {
 		return cmp.Or(pending, pendingProbe), err
 	}
 	const fencedNotice = "the other nodes are fenced, and stay so until a recovery succeeds"
-	t.fenceEvidence.Record(shard, storeID)
 	fenced := t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID})
 	plan, pending, err := t.reviseRecovery(ctx, fenced)
 	if err != nil {

@@ -29,8 +29,6 @@ type task struct {
 	step    adminapi.Step
 	phase   phase
 	hasSlot bool
-	// fenceEvidence lasts for all attempts of a recovery, but not for a change of the leading controller.
-	fenceEvidence planner.FenceEvidence
 }
 
 // acquireSlot returns without one only if ctx has ended, after which the task changes nothing.

@@ -1,44 +1,32 @@
 package planner
 
-import (
-	"maps"
+import "maps"
 
-	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/shard"
-)
-
-// FenceEvidence holds each node's last status from before one recovery fenced it. Without that, the
-// recovery's later attempts would take its own fence for a restart from an old disk. The zero value is empty.
-type FenceEvidence struct {
-	statuses map[string]nodeapi.NodeStatus
+// RestoreFenceEvidence returns s with KeepEvidence applied to the fenced nodes whose evidence counts for the
+// recovery that has allocated storeID. That recovery must not have stored its record. storeID is empty in a preview.
+//
+// Another recovery may have stored a record that is lost, and may have made voters of any nodes. The evidence
+// of its fence therefore counts only if the nodes prove that no write is lost even if all of them were voters.
+func (s Shard) RestoreFenceEvidence(storeID string) Shard {
+	all := s.restoreEvidence(func(string) bool { return true })
+	if missing, restarted := all.listUnprovenNodes(listIDs(all.Layout.ListNodes())); len(missing)+len(restarted)+len(s.Unlisted) == 0 {
+		return all
+	}
+	return s.restoreEvidence(func(fenceStoreID string) bool { return storeID != "" && fenceStoreID == storeID })
 }
 
-// Record saves the status of each reachable node that has not adopted storeID. It must precede each request to adopt it.
-func (e *FenceEvidence) Record(shardView Shard, storeID string) {
-	if e.statuses == nil {
-		e.statuses = make(map[string]nodeapi.NodeStatus)
-	}
-	for id, health := range shardView.Health {
-		if health.Reachable && health.Status.Durable.StoreID != storeID {
-			e.statuses[id] = health.Status
+// restoreEvidence restores only CurrentAt for a node whose fence is not trusted. That node counts as restarted.
+func (s Shard) restoreEvidence(isTrusted func(fenceStoreID string) bool) Shard {
+	s.Health = maps.Clone(s.Health)
+	for id, health := range s.Health {
+		switch evidence := health.Status.FenceEvidence; {
+		case evidence == nil || !health.Reachable:
+		case isTrusted(evidence.StoreID):
+			health.Status.Status = KeepEvidence(health.Status.Status, evidence.Before)
+		default:
+			health.Status.CurrentAt, health.Status.ReplicaStartedAt = evidence.Before.CurrentAt, evidence.Before.CurrentAt
 		}
+		s.Health[id] = health
 	}
-}
-
-// Restore returns shardView with KeepEvidence applied to each node that is fenced for storeID,
-// unless its process has restarted since Record, or its log may have lost frames.
-func (e *FenceEvidence) Restore(shardView Shard, storeID string) Shard {
-	shardView.Health = maps.Clone(shardView.Health)
-	for id, before := range e.statuses {
-		health := shardView.Health[id]
-		status := health.Status
-		isFenced := health.Reachable && status.State == shard.StateStarting && status.Durable.StoreID == storeID
-		// The fence clears both former ends, so either one shows later damage (D7, D13).
-		isLogIntact := status.Durable.EndBeforeDamage.Sequence == 0 && status.Durable.TornEnd.Sequence == 0 && status.History.Contains(before.History.Last())
-		if isFenced && isLogIntact && status.StartedAt.Equal(before.StartedAt) {
-			health.Status.Status = KeepEvidence(status.Status, before.Status)
-			shardView.Health[id] = health
-		}
-	}
-	return shardView
+	return s
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -22,7 +21,7 @@ func fenceNodes(shardView Shard) Shard {
 			before := health.Status.Status
 			health.Status.Status = shard.Status{
 				Role: shard.RoleReader, State: shard.StateStarting, History: before.History,
-				CurrentAt: before.CurrentAt, ReplicaStartedAt: before.CurrentAt.Add(time.Second),
+				ReplicaStartedAt: before.CurrentAt.Add(time.Second), FenceEvidence: shard.NewFenceEvidence(before, fenceStoreID),
 				Durable: shard.DurableState{Incarnation: "fenced", PromisedEpoch: before.Durable.PromisedEpoch, StoreID: fenceStoreID},
 			}
 		})
@@ -30,32 +29,37 @@ func fenceNodes(shardView Shard) Shard {
 	return shardView
 }
 
-func TestLaterAttemptKeepsEvidenceOnlyOfUnchangedNodes(t *testing.T) {
-	before := loseStore(newShard(0))
-	for name, testCase := range map[string]struct {
-		change       func(*nodeapi.NodeStatus)
-		needsConsent bool
-	}{
-		"unchanged":         {func(*nodeapi.NodeStatus) {}, false},
-		"process restarted": {func(status *nodeapi.NodeStatus) { status.StartedAt = status.StartedAt.Add(time.Second) }, true},
-		"log shortened": {func(status *nodeapi.NodeStatus) {
-			status.History = gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 99})
-		}, true},
-		"log damaged":    {func(status *nodeapi.NodeStatus) { status.Durable.EndBeforeDamage = gtid.GTID{Epoch: 1, Sequence: 101} }, true},
-		"log torn":       {func(status *nodeapi.NodeStatus) { status.Durable.TornEnd = gtid.GTID{Epoch: 1, Sequence: 101} }, true},
-		"other store":    {func(status *nodeapi.NodeStatus) { status.Durable.StoreID = "other" }, true},
-		"replica booted": {func(status *nodeapi.NodeStatus) { status.State = shard.StateConnecting }, true},
-	} {
-		var evidence FenceEvidence
-		fenced := fenceNodes(before)
-		evidence.Record(before, fenceStoreID)
-		evidence.Record(fenced, fenceStoreID) // As a second attempt does.
-		for _, id := range voterIDs {
-			fenced = changeHealth(fenced, id, func(health *Health) { testCase.change(&health.Status) })
+func TestRestoreFenceEvidence(t *testing.T) {
+	fenced := fenceNodes(loseStore(newShard(0)))
+	restart := func(ids ...string) Shard {
+		restarted := fenced
+		for _, id := range ids {
+			restarted = changeHealth(restarted, id, func(health *Health) { health.Status.FenceEvidence = nil })
 		}
-		_, err := PlanRecovery(adminapi.Request{}, evidence.Restore(fenced, fenceStoreID), nil)
-		if testCase.needsConsent && !errors.Is(err, ErrConsentRequired) || !testCase.needsConsent && err != nil {
-			t.Errorf("%s: PlanRecovery() = %v; expected needs_consent=%t", name, err, testCase.needsConsent)
+		return restarted
+	}
+	withUnlistedNode := fenced
+	withUnlistedNode.Unlisted = map[string]Health{"v6": {}}
+	for name, testCase := range map[string]struct {
+		shardView                          Shard
+		sameNeedsConsent, nextNeedsConsent bool
+	}{
+		"unchanged":                      {fenced, false, false},
+		"voters of one zone restarted":   {restart("v1", "v2"), false, false},
+		"voters of two zones restarted":  {restart("v1", "v3"), true, true},
+		"voter down":                     {setCondition(fenced, Down, "v5"), true, true},
+		"reader down":                    {setCondition(fenced, Down, "east-reader0"), false, true},
+		"readers of two zones restarted": {restart("east-reader0", "east-reader9"), false, true},
+		"node outside the layout":        {withUnlistedNode, false, true},
+	} {
+		for storeID, needsConsent := range map[string]bool{fenceStoreID: testCase.sameNeedsConsent, "next": testCase.nextNeedsConsent, "": testCase.nextNeedsConsent} {
+			plan, err := PlanRecovery(adminapi.Request{}, testCase.shardView.RestoreFenceEvidence(storeID), nil)
+			if needsConsent && !errors.Is(err, ErrConsentRequired) || !needsConsent && err != nil {
+				t.Errorf("%s: PlanRecovery() = %v with store_id=%q; expected needs_consent=%t", name, err, storeID, needsConsent)
+			}
+			if evidence := testCase.shardView.Health[plan.Report.Source].Status.FenceEvidence; evidence != nil && !plan.Report.CurrentAt.Equal(evidence.Before.CurrentAt) {
+				t.Errorf("%s: current_at=%s with store_id=%q; expected %s", name, plan.Report.CurrentAt, storeID, evidence.Before.CurrentAt)
+			}
 		}
 	}
 }
@@ -63,9 +67,7 @@ func TestLaterAttemptKeepsEvidenceOnlyOfUnchangedNodes(t *testing.T) {
 func TestLaterAttemptKeepsEvidenceOfRisk(t *testing.T) {
 	before := changeHealth(loseStore(newShard(0)), "v1", func(health *Health) { health.Status.Children = []string{"v2", "v6"} })
 	before = changeHealth(before, "v2", func(health *Health) { health.Status.ReplicaStartedAt = health.Status.CurrentAt.Add(time.Second) })
-	var evidence FenceEvidence
-	evidence.Record(before, fenceStoreID)
-	report := planWithConsent(t, evidence.Restore(fenceNodes(before), fenceStoreID))
+	report := planWithConsent(t, fenceNodes(before).RestoreFenceEvidence(fenceStoreID))
 	if !slices.Equal(report.MissingVoters, []string{"v6"}) || !slices.Equal(report.RestartedVoters, []string{"v2"}) {
 		t.Errorf("report=%+v; expected missing_voters=[v6] and restarted_voters=[v2]", report)
 	}

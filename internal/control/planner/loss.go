@@ -81,10 +81,15 @@ func (s Shard) findLatestLogGeneration() (generation uint64) {
 
 // listUnprovenVoters returns the voters that may have acknowledged a write that no other one holds.
 func (s Shard) listUnprovenVoters() (missing, restarted []string) {
+	return s.listUnprovenNodes(s.listPossibleVoters())
+}
+
+// listUnprovenNodes is listUnprovenVoters for the possible voters voterIDs.
+func (s Shard) listUnprovenNodes(voterIDs []string) (missing, restarted []string) {
 	// A voter that has caught up since it started holds all that it has ever
 	// acknowledged. Any other may have started from an old copy of its disk.
 	restartedZones, hasVerifiedVoter, generation := make(map[[2]string]bool), false, s.findLatestLogGeneration()
-	for _, id := range s.listPossibleVoters() {
+	for _, id := range voterIDs {
 		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
 		case !s.hasUsableLog(id) || status.State == shard.StateRebuilding || status.History.Last().Sequence == 0,
 			status.Durable.GetSupersedingEpoch() != 0 || status.Durable.IsSuperseded():
@@ -140,8 +145,8 @@ func (s Shard) listReplacedVoters() (ids []string) {
 	return ids
 }
 
-// areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. The fence of an earlier
-// command erases what a node knows of them, and one that has not caught up may know earlier ones. A restored backup has had none in this cluster.
+// areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. A fence without
+// evidence erases what a node knows of them, and one that has not caught up may know earlier ones. A restored backup has had none in this cluster.
 func (s Shard) areRolesUnknown() bool {
 	return !s.IsStoreCurrent() && s.AcceptedRecovery.Source == "" && !slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
 		status := s.Health[node.ID].Status

@@ -135,6 +135,8 @@ type RestartError struct {
 	Change func(*datadir.Directory) error
 	// KeepsIncarnation is true if the new replica continues the incarnation, unless Change loses data (D8).
 	KeepsIncarnation bool
+	// FenceEvidence, which may be nil, is for the new replica.
+	FenceEvidence *shard.FenceEvidence
 }
 
 func (e *RestartError) Error() string { return "restart: " + e.Reason }
@@ -206,7 +208,7 @@ func RestartWithSnapshot(last gtid.GTID) error {
 // RestartWithStore returns the restart that makes the node adopt storeID, whose record has origin (S3).
 // Without one this is a fence. It erases the marks that could prove a rollback of the disk, and the next
 // boot takes no new incarnation by itself, so the node continues as incarnation (D8).
-func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) error {
+func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) *RestartError {
 	return &RestartError{Reason: "adopt store_id=" + storeID, Change: func(directory *datadir.Directory) error {
 		return updateState(directory, func(state *shard.DurableState) {
 			state.RecordSupersession(origin)
@@ -219,6 +221,13 @@ func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) 
 			}
 		})
 	}}
+}
+
+// RestartForAdoption is RestartWithStore at a controller's request. status is that of the replica that stops.
+func RestartForAdoption(storeID string, origin *shard.Origin, incarnation string, status shard.Status) error {
+	restart := RestartWithStore(storeID, origin, incarnation)
+	restart.FenceEvidence = shard.NewFenceEvidence(status, storeID)
+	return restart
 }
 
 func updateState(directory *datadir.Directory, update func(*shard.DurableState)) error {

@@ -61,6 +61,8 @@ type Status struct {
 	LogBase gtid.Sequence `json:"log_base"`
 	// CurrentAt is that of Progress.
 	CurrentAt time.Time `json:"current_at"`
+	// FenceEvidence is nil unless it applies to this status.
+	FenceEvidence *FenceEvidence `json:"fence_evidence,omitempty"`
 	// PrimaryClockOffset is about how far the primary's wall clock is ahead of this node's.
 	PrimaryClockOffset time.Duration `json:"-"`
 }

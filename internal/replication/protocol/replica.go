@@ -52,7 +52,9 @@ type Options struct {
 	HostMarks shard.Marks
 	// OwnsIncarnation is true if State is that of an earlier Replica in this process, which has since installed a snapshot.
 	OwnsIncarnation bool
-	Random          *rand.Rand
+	// FenceEvidence is that of the restart that has started this Replica, or nil.
+	FenceEvidence *shard.FenceEvidence
+	Random        *rand.Rand
 	// SkipsSharedEpochs is false only in simulations, whose shards start at epoch 0 so that traces stay readable.
 	SkipsSharedEpochs bool
 	timeouts.Timeouts

@@ -83,6 +83,9 @@ func (r *Replica) GetStatus() shard.Status {
 	if r.isPrimary() {
 		status.Role, status.ParentError = shard.RolePrimary, ""
 	}
+	if r.options.FenceEvidence.AppliesTo(status) {
+		status.FenceEvidence = r.options.FenceEvidence
+	}
 	return status
 }
 

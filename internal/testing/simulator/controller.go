@@ -207,7 +207,7 @@ func (c *controller) requestAdoption(n *node, request nodeapi.AdoptStoreRequest)
 	}
 	p.schedule(c.network.drawLatency(c.network.getStoreIndex(), n.index), func() {
 		if p.offerRecovery(request.SignedRecovery); request.NeedsRestart(p.directory.State()) {
-			p.syncAndStop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, c.random.Uint64())))
+			p.syncAndStop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, shard.NewIncarnation(nil, c.random.Uint64()), p.replica.GetStatus()))
 		} else {
 			p.replica.AdoptStore(request.StoreID)
 			p.watchStore()

@@ -41,7 +41,7 @@ func (c *controller) startRecovery(request adminapi.Request) {
 		return
 	}
 	view := c.observeShard()
-	plan, err := c.planRecovery(request, view)
+	plan, err := c.planRecovery(request, view, "")
 	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(view) {
 		return
 	}
@@ -55,8 +55,8 @@ func (c *controller) startRecovery(request adminapi.Request) {
 	c.recoverShard(o)
 }
 
-// planRecovery plans from the reports of nodes that are not fenced yet.
-func (c *controller) planRecovery(request adminapi.Request, view planner.Shard) (planner.RecoveryPlan, error) {
+// planRecovery plans from the reports of nodes that may not be fenced yet. storeID is empty in a preview.
+func (c *controller) planRecovery(request adminapi.Request, view planner.Shard, storeID string) (planner.RecoveryPlan, error) {
 	primary, isElected := view.FindElectedPrimary()
 	if isElected && request.Kind == adminapi.KindRecoverStore {
 		plan, err := planner.PlanRebuild(view, primary)
@@ -67,7 +67,7 @@ func (c *controller) planRecovery(request adminapi.Request, view planner.Shard) 
 		}
 		return plan, err
 	}
-	plan, err := planner.PlanRecovery(request, view, c.store.marks.Marks)
+	plan, err := planner.PlanRecovery(request, view.RestoreFenceEvidence(storeID), c.store.marks.Marks)
 	if isElected {
 		err = errPrimaryWorks
 	}
@@ -90,7 +90,7 @@ func (c *controller) recoverShard(o *operation) {
 		if o.step.Recovery != nil {
 			view.AcceptedRecovery = *o.step.Recovery
 		}
-		plan, err := c.planRecovery(o.request, view)
+		plan, err := c.planRecovery(o.request, view, o.storeID)
 		if err == nil && plan.IsRebuild {
 			plan.Record.StoreID = view.NumberRebuild(o.storeID, startTime.Add(c.now))
 			c.replaceShard(o, plan, func() { c.checker.recordRebuild(plan.Record.Epoch) })
@@ -107,7 +107,7 @@ func (c *controller) recoverShard(o *operation) {
 		if strings.HasPrefix(polled.Record.StoreID, o.storeID) {
 			c.awaitPrimary(o)
 		} else {
-			c.fenceSurvivors(o, polled)
+			c.fenceSurvivors(o, polled.RestoreFenceEvidence(o.storeID))
 		}
 	})
 }

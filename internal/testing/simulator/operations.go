@@ -104,7 +104,7 @@ func (s *simulation) forceFailover() {
 
 // submitWithOptionalConfirmation submits a recovery without a confirmation, and mostly repeats a refused one with an unchecked confirmation.
 func (c *controller) submitWithOptionalConfirmation(request adminapi.Request) {
-	if _, err := c.planRecovery(request, c.observeShard()); errors.Is(err, planner.ErrNotRevoked) {
+	if _, err := c.planRecovery(request, c.observeShard(), ""); errors.Is(err, planner.ErrNotRevoked) {
 		if c.statistics["unrevoked_recovery"]++; c.drawChance(0.9) {
 			request = c.confirmAllRegions(request)
 		}
@@ -161,7 +161,7 @@ func (c *controller) checkRecovery() {
 			if c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored }) {
 				continue
 			}
-			if _, err := c.planRecovery(request, c.observeShard()); err != nil && strings.Contains(err.Error(), "cannot meet rule") {
+			if _, err := c.planRecovery(request, c.observeShard(), ""); err != nil && strings.Contains(err.Error(), "cannot meet rule") {
 				c.startAllNodes()
 			}
 		}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -70,7 +71,7 @@ func startProcess(n *node, restart *lifecycle.RestartError) *process {
 	p := &process{node: n, lowestParentCommit: math.MaxUint64}
 	p.loadRecovery()
 	p.logWorker, p.stateWorker, p.maintenanceWorker = newWorker(p), newWorker(p), newWorker(p)
-	p.logWorker.submit(func() error { return p.openData(restart) }, func() { p.startReplica(restart != nil && restart.KeepsIncarnation) })
+	p.logWorker.submit(func() error { return p.openData(restart) }, func() { p.startReplica(cmp.Or(restart, &lifecycle.RestartError{})) })
 	return p
 }
 
@@ -180,7 +181,7 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 	return err
 }
 
-func (p *process) startReplica(ownsIncarnation bool) {
+func (p *process) startReplica(restart *lifecycle.RestartError) {
 	shardIndex := 0
 	if p.clusterShard != nil {
 		shardIndex = p.clusterShard.shardIndex
@@ -190,7 +191,8 @@ func (p *process) startReplica(ownsIncarnation bool) {
 		ID: p.id, Shard: shardIndex, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
-		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
+		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, Random: p.random,
+		OwnsIncarnation: restart.KeepsIncarnation, FenceEvidence: restart.FenceEvidence,
 		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog, MaxRegionLag: p.config.maxRegionLag, ShardClock: p.shardClock,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now

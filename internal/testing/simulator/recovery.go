@@ -107,7 +107,7 @@ func (s *store) adoptStore(request nodeapi.AdoptStoreRequest, isSelected func(pl
 
 func (p *process) restartWithStore(storeID string, origin *shard.Origin) {
 	p.step(func() {
-		p.stop(lifecycle.RestartWithStore(storeID, origin, shard.NewIncarnation(nil, p.random.Uint64())))
+		p.stop(lifecycle.RestartForAdoption(storeID, origin, shard.NewIncarnation(nil, p.random.Uint64()), p.replica.GetStatus()))
 	})
 }
 
