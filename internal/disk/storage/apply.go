@@ -116,7 +116,7 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 	if hasElements {
 		next.active.elements = a.elements.clone()
 	}
-	next.active.arenaSize, next.active.memorySize = a.table.arenaSize, a.table.arenaSize+a.table.indexSize
+	next.active.arenaSize, next.active.memorySize = a.table.arenaSize, a.table.arenaSize+a.table.indexSize+a.table.overflow.getMemorySize()
 	if a.elements != nil {
 		next.active.memorySize += a.elements.memorySize
 	}

@@ -84,11 +84,11 @@ func (v *view) startLookup(key []byte, hash uint64) lookup {
 
 func (v *view) finishLookup(target *lookup, buffer []byte, mayReadFiles bool) ([]byte, bool, error) {
 	var write writeset.Write
-	if v.active.get(target.hash, target.key, &write) || v.frozen.get(target.hash, target.key, &write) {
+	isWritten, collisionCount := v.getFromMemtables(target.hash, target.key, &write)
+	if isWritten {
 		value, found := v.appendValue(target, &write, buffer)
 		return value, found, nil
 	}
-	collisionCount := v.active.countCollisions(target.hash) + v.frozen.countCollisions(target.hash)
 	switch candidates := v.disk.appendCandidates(make([]*run, 0, 8), target); {
 	case len(candidates) == 0:
 		return buffer, false, checkCollisions(collisionCount)
@@ -97,6 +97,15 @@ func (v *view) finishLookup(target *lookup, buffer []byte, mayReadFiles bool) ([
 	default:
 		return buffer, false, errNotResident
 	}
+}
+
+// getFromMemtables is memtableView.get for both memtables.
+func (v *view) getFromMemtables(hash uint64, key []byte, write *writeset.Write) (found bool, collisionCount int) {
+	if found, collisionCount = v.active.get(hash, key, write); found {
+		return true, 0
+	}
+	found, frozenCount := v.frozen.get(hash, key, write)
+	return found, collisionCount + frozenCount
 }
 
 // appendCandidates appends the runs that may contain target: by family, and newest first.
@@ -166,7 +175,10 @@ func (v *view) getFromRuns(candidates []*run, target *lookup, buffer []byte, col
 func (v *view) readAhead(key []byte) {
 	var write writeset.Write
 	hash := v.hasher.hashKey(key)
-	if v.cache.getSegment(hash).contains(hash, key) || v.active.get(hash, key, &write) || v.frozen.get(hash, key, &write) {
+	if v.cache.getSegment(hash).contains(hash, key) {
+		return
+	}
+	if isWritten, _ := v.getFromMemtables(hash, key, &write); isWritten {
 		return
 	}
 	if candidates := v.disk.appendCandidates(make([]*run, 0, 8), &lookup{key, hash, newKeyBounds(key)}); len(candidates) > 0 {

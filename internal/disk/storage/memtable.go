@@ -24,6 +24,8 @@ const (
 	maxArenaExpansion = (linkSize + 2) / 2
 	slotSize          = 8
 	minSlotCount      = 512
+	// maxProbeCount is the number of slots that a new key may take. With even hashes, a few keys in a million find none.
+	maxProbeCount = 256
 	// tagMask selects the bits of a hash that a slot keeps.
 	tagMask = math.MaxUint32 << 32
 )
@@ -38,14 +40,17 @@ type memtable struct {
 	resource
 	arena    []byte
 	index    atomic.Pointer[slotTable]
-	overflow overflowIndex
+	overflow *overflowIndex
+	// copiedProbeCount is the longest probe that has copied a slot to a larger index. Such a slot may not overflow.
+	copiedProbeCount atomic.Int64
 
 	// The remaining fields belong to the inserting goroutine.
 	arenaSize int
 	// populatedSize is the end of the arena's huge pages. They start after the
 	// first huge page's worth, so that a barely used memtable stays small.
 	populatedSize int
-	keyCount      int
+	// keyCount excludes the keys in overflow.
+	keyCount int
 	// estimates sizes the runs of a flush.
 	estimates [familyCount]runEstimate
 	// deletedValues has the keys whose deletion a record has followed. Their families
@@ -75,6 +80,7 @@ func (s slotTable) getNextIndex(index int) int {
 
 func newMemtable(arenaCapacity int) *memtable {
 	m := &memtable{arena: offheap.Reserve(arenaCapacity), populatedSize: offheap.HugePageSize, deletedValues: map[string]bool{}}
+	m.overflow = newOverflowIndex(m.arena)
 	m.index.Store(m.allocateIndex(minSlotCount))
 	return m
 }
@@ -91,7 +97,7 @@ func (m *memtable) recycle() *memtable {
 		runtime.Gosched()
 	}
 	recycled := &memtable{arena: m.arena, populatedSize: m.populatedSize, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
-	recycled.deletedValues = map[string]bool{}
+	recycled.deletedValues, recycled.overflow = map[string]bool{}, newOverflowIndex(m.arena)
 	recycled.index.Store(cmp.Or(m.nextIndex, m.index.Load()))
 	return recycled
 }
@@ -121,30 +127,45 @@ func (m *memtable) prefetchWrite(hash uint64) {
 	}
 }
 
-// findSlot returns the index of the slot of key and the offset of its newest write,
-// or those of an empty slot, whose offset is zero. The index may be overflowSlotIndex.
-func (m *memtable) findSlot(hash uint64, key []byte) (slotIndex, offset int) {
+// findSlot returns the index of the slot of key and the offset of its newest write. The index may be overflowSlotIndex.
+// For an absent key it returns the index that it would take, an offset of zero, and the number of keys that may share its hash.
+func (m *memtable) findSlot(hash uint64, key []byte) (slotIndex, offset, collisionCount int) {
 	slots := *m.index.Load()
-	for index, collisionCount := slots.getHomeIndex(hash), 0; ; index = slots.getNextIndex(index) {
+	index := slots.getHomeIndex(hash)
+	slotIndex = overflowSlotIndex
+	for probeCount := range m.getProbeLimit() {
 		slot := slots[index].Load()
 		if slot == 0 {
-			return index, 0
+			if probeCount < maxProbeCount && collisionCount < maxCollisionCount {
+				slotIndex = index
+			}
+			break
 		}
 		if slot&tagMask == hash&tagMask {
 			var write writeset.Write
 			if write.Decode(m.arena[uint32(slot):]); string(write.Key) == string(key) {
-				return index, int(uint32(slot))
+				return index, int(uint32(slot)), 0
 			}
-			if collisionCount++; collisionCount == maxCollisionCount {
-				return overflowSlotIndex, m.overflow.getOffset(hash, key)
-			}
+			collisionCount++
 		}
+		index = slots.getNextIndex(index)
 	}
+	if !m.overflow.mayContain(hash) {
+		return slotIndex, 0, collisionCount
+	}
+	offset, overflowCount := m.overflow.findKey(hash, key)
+	if offset > 0 {
+		slotIndex = overflowSlotIndex
+	}
+	return slotIndex, offset, collisionCount + overflowCount
 }
+
+// getProbeLimit returns the number of slots, from a key's home on, among which its slot is. Load the index first.
+func (m *memtable) getProbeLimit() int { return max(maxProbeCount, int(m.copiedProbeCount.Load())) }
 
 // insert adds the encoded write of key.
 func (m *memtable) insert(hash uint64, key, encoded []byte) {
-	slotIndex, previous := m.findSlot(hash, key)
+	slotIndex, previous, _ := m.findSlot(hash, key)
 	binary.LittleEndian.PutUint32(m.arena[m.arenaSize:], uint32(previous))
 	offset := m.arenaSize + linkSize
 	m.arenaSize = len(bulk.Append(m.arena[:offset], encoded))
@@ -153,13 +174,13 @@ func (m *memtable) insert(hash uint64, key, encoded []byte) {
 	} else {
 		slots, slot := *m.index.Load(), hash&tagMask|uint64(offset)
 		if slotIndex < m.copiedSlotCount {
-			m.nextIndex.replaceSlot(slots[slotIndex].Load(), slot)
+			m.replaceCopiedSlot(slots[slotIndex].Load(), slot)
 		}
 		slots[slotIndex].Store(slot)
-	}
-	if previous == 0 {
-		m.keyCount++
-		m.growIndex()
+		if previous == 0 {
+			m.keyCount++
+			m.growIndex()
+		}
 	}
 	switch next := getFamily(writeset.Kind(encoded[0])); {
 	case previous > 0 && next == getFamily(writeset.Kind(m.arena[previous])):
@@ -200,26 +221,12 @@ func (v *memtableView) findVisible(offset int) int {
 	return offset
 }
 
-// get sets write to the newest write of key, if there is one.
-func (v *memtableView) get(hash uint64, key []byte, write *writeset.Write) (found bool) {
+// get sets write to the newest write of key, if there is one. Otherwise it counts the keys that may share its hash.
+func (v *memtableView) get(hash uint64, key []byte, write *writeset.Write) (found bool, collisionCount int) {
 	if v.table == nil {
-		return false
+		return false, 0
 	}
-	_, offset := v.table.findSlot(hash, key)
+	_, offset, collisionCount := v.table.findSlot(hash, key)
 	offset = v.findVisible(offset)
-	return offset > 0 && write.Decode(v.table.arena[offset:]) > 0
-}
-
-// countCollisions returns the number of keys whose slots have the tag of hash.
-func (v *memtableView) countCollisions(hash uint64) (count int) {
-	if v.table == nil {
-		return 0
-	}
-	slots := *v.table.index.Load()
-	for index := slots.getHomeIndex(hash); slots[index].Load() != 0; index = slots.getNextIndex(index) {
-		if slots[index].Load()&tagMask == hash&tagMask {
-			count++
-		}
-	}
-	return count
+	return offset > 0 && write.Decode(v.table.arena[offset:]) > 0, collisionCount
 }

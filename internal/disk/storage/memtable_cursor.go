@@ -22,9 +22,9 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 		if width := math.MaxUint64 / uint64(len(slots)) * 2 * prefetchBatchSize; width < batch.last-batch.first {
 			batch.last = batch.first + width
 		}
+		c.slots, batch.last = c.view.table.overflow.appendSlots(c.slots[:0], batch, 2*prefetchBatchSize)
 		c.remaining.first, c.isDone = batch.last+1, batch.last == c.remaining.last
 		c.collectSlots(slots, batch)
-		c.slots = c.view.table.overflow.appendSlots(c.slots)
 		for _, slot := range c.slots {
 			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
 		}
@@ -42,14 +42,13 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 	return entries, nil
 }
 
-// collectSlots sets c.slots to the slots whose tags may belong to batch. They
-// lie between the home of its first hash and the empty slot after that of its last.
+// collectSlots adds the slots whose tags may belong to batch to c.slots. They
+// lie between the home of its first hash and the end of a probe for its last.
 func (c *memtableCursor) collectSlots(slots slotTable, batch hashRange) {
-	c.slots = c.slots[:0]
 	tags := hashRange{batch.first & tagMask, batch.last | math.MaxUint32}
 	index := slots.getHomeIndex(batch.first)
 	homeCount := slots.getHomeIndex(batch.last) - index
-	for step := range slots {
+	for step := range min(homeCount+c.view.table.getProbeLimit(), len(slots)) {
 		slot := slots[index].Load()
 		if slot == 0 && step >= homeCount {
 			break

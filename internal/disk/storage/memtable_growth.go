@@ -54,7 +54,7 @@ func (m *memtable) growIndex() {
 	}
 	for range copiedSlotsPerKey {
 		if slot := slots[m.copiedSlotCount].Load(); slot != 0 {
-			m.nextIndex.replaceSlot(0, slot)
+			m.replaceCopiedSlot(0, slot)
 		}
 		m.copiedSlotCount++
 	}
@@ -64,11 +64,15 @@ func (m *memtable) growIndex() {
 	}
 }
 
-// replaceSlot stores next in the first slot on its probe sequence that holds previous.
-func (s slotTable) replaceSlot(previous, next uint64) {
-	index := s.getHomeIndex(next)
-	for s[index].Load() != previous {
-		index = s.getNextIndex(index)
+// replaceCopiedSlot stores next in the first slot of nextIndex on its probe sequence that holds previous.
+func (m *memtable) replaceCopiedSlot(previous, next uint64) {
+	slots := *m.nextIndex
+	index, probeCount := slots.getHomeIndex(next), 1
+	for ; slots[index].Load() != previous; probeCount++ {
+		index = slots.getNextIndex(index)
 	}
-	s[index].Store(next)
+	if probeCount > m.getProbeLimit() {
+		m.copiedProbeCount.Store(int64(probeCount))
+	}
+	slots[index].Store(next)
 }
