@@ -101,7 +101,7 @@ func checkMemtableView(t *testing.T, view *memtableView, keys [][]byte, value by
 
 func TestViewsStayCompleteBesideWritesInScanOrder(t *testing.T) {
 	t.Parallel()
-	const keyCount, batchSize = 4000, 250
+	const keyCount, batchSize = 4000, 500
 	keys := listKeysInScanOrder(keyCount, 10*keyCount)
 	engine, load := openEngine(t, Options{FS: vfs.NewMem(), Directory: "storage", MemoryBudget: MinMemoryBudget}), newWorkload(0, 0)
 	checkKeys := func(minCount int) {
@@ -125,6 +125,7 @@ func TestViewsStayCompleteBesideWritesInScanOrder(t *testing.T) {
 		}
 	}
 	var readers sync.WaitGroup
+	hasOverflowed := false
 	for start := 0; start < keyCount; start += batchSize {
 		readers.Go(func() { checkKeys(start) })
 		var builder writeset.Builder
@@ -133,9 +134,9 @@ func TestViewsStayCompleteBesideWritesInScanOrder(t *testing.T) {
 		}
 		builder.EndTransaction()
 		requireNoError(t, engine.Apply([]frame.Frame{load.appendTransactions(&builder)}))
+		hasOverflowed = hasOverflowed || engine.current.Load().active.table.overflow.isUsed.Load()
 	}
-	readers.Wait()
-	if engine.current.Load().active.table.overflow.getMemorySize() == 0 {
+	if readers.Wait(); !hasOverflowed {
 		t.Error("expected keys in the overflow index")
 	}
 	requireNoError(t, engine.Flush())

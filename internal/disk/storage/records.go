@@ -166,14 +166,9 @@ func (f *recordFile) scanRecords(visit recordVisitor) error {
 // scanAppended visits the records from address on of a file that is not packed.
 // It returns the address at which it stopped.
 func (f *recordFile) scanAppended(address int64, visit recordVisitor) (int64, error) {
-	return f.scanBuffered(address, 1<<20, visit)
-}
-
-// scanBuffered is scanAppended with reads of about bufferSize bytes.
-func (f *recordFile) scanBuffered(address, bufferSize int64, visit recordVisitor) (int64, error) {
 	var write writeset.Write
 	scanner := bufio.NewScanner(io.NewSectionReader(f.file, fileHeaderSize+address-f.Address, f.Address+f.Size-address))
-	scanner.Buffer(make([]byte, min(f.Size, bufferSize)), frame.MaxPayloadSize+checksumSize+1)
+	scanner.Buffer(make([]byte, min(f.Size, 1<<20)), frame.MaxPayloadSize+checksumSize+1)
 	scanner.Split(func(data []byte, _ bool) (int, []byte, error) {
 		if size := write.Decode(data) + checksumSize; size > checksumSize && size <= len(data) {
 			return size, data[:size], nil

@@ -7,13 +7,10 @@ import (
 	"example.com/cascade/internal/model/writeset"
 )
 
-// recordLookahead lets one read cover the record that follows a range too.
-const recordLookahead = 1 << 10
-
 // These two scans together visit every key, without the random read that ScanKeys needs for each record.
 
-// ScanValues is ScanKeys for the keys that are no records. It examines the hashes from first up to next, which is 0 once it has passed last.
-func (e *Engine) ScanValues(first, last uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
+// ScanValues is ScanKeys for the keys that are no records. It examines the hashes from cursor up to next.
+func (e *Engine) ScanValues(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
 	current, err := e.acquireView()
 	if err != nil {
 		return 0, err
@@ -25,7 +22,7 @@ func (e *Engine) ScanValues(first, last uint64, count int, visit func(key, value
 	}
 	var write writeset.Write
 	var previousHash uint64
-	err = current.mergeFamily(source, hashRange{first, last}, nil, func(candidate entry) error {
+	err = current.mergeFamily(source, hashRange{cursor, allHashes.last}, nil, func(candidate entry) error {
 		if count--; count < 0 && candidate.hash != previousHash { // Keys with equal hashes cannot be split between calls.
 			next = candidate.hash
 			return errScanComplete
@@ -43,17 +40,17 @@ func (e *Engine) ScanValues(first, last uint64, count int, visit func(key, value
 }
 
 // ScanRecords visits the flushed records in about size bytes of the record files, from address on, and may include deleted and expired ones.
-// A scan starts at 0, and continues with next until that is 0. An address is valid only in this engine. A file holds whole flushes, each in hash order.
-func (e *Engine) ScanRecords(address, size int64, visit func(address int64, write writeset.Write)) (next int64, isFileEnd bool, err error) {
+// A scan starts at 0, and continues with next until that is 0. An address is valid only in this engine.
+func (e *Engine) ScanRecords(address, size int64, visit func(writeset.Write)) (next int64, err error) {
 	current, err := e.acquireView()
 	if err != nil {
-		return 0, false, err
+		return 0, err
 	}
 	defer current.release()
 	files := current.disk.recordFiles
 	index := slices.IndexFunc(files, func(file recordFile) bool { return file.Address+file.Size > address })
 	if index < 0 {
-		return 0, true, nil
+		return 0, nil
 	}
 	file := &files[index]
 	first := max(address, file.Address)
@@ -64,13 +61,13 @@ func (e *Engine) ScanRecords(address, size int64, visit func(address int64, writ
 			return errScanComplete
 		}
 		if recordAddress >= first && write.Kind != digestKind {
-			visit(recordAddress, *write)
+			visit(*write)
 		}
 		return nil
 	}
 	if file.isPacked() {
 		err = file.scanPackedRange(first, next, visitRecord)
-	} else if end, scanErr := file.scanBuffered(first, size+recordLookahead, visitRecord); scanErr == nil {
+	} else if end, scanErr := file.scanAppended(first, visitRecord); scanErr == nil {
 		next = end
 	} else {
 		err = scanErr
@@ -78,7 +75,7 @@ func (e *Engine) ScanRecords(address, size int64, visit func(address int64, writ
 	if errors.Is(err, errScanComplete) {
 		err = nil
 	}
-	return next, next == file.Address+file.Size, err
+	return next, err
 }
 
 // scanPackedRange visits the buckets that cover the addresses from first up to end.

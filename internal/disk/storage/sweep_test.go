@@ -28,14 +28,14 @@ func TestScansOfValuesAndRecordsVisitEachKeyOnce(t *testing.T) {
 	visitCounts := map[string]int{}
 	var err error
 	for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
-		cursor, err = engine.ScanValues(cursor, allHashes.last, 7, func(key, _ []byte) { visitCounts[string(key)]++ })
+		cursor, err = engine.ScanValues(cursor, 7, func(key, _ []byte) { visitCounts[string(key)]++ })
 		requireNoError(t, err)
 	}
 	if len(visitCounts) != valueCount {
 		t.Errorf("ScanValues visited key_count=%d, expected %d", len(visitCounts), valueCount)
 	}
 	for address, isFirst := int64(0), true; isFirst || address != 0; isFirst = false {
-		address, _, err = engine.ScanRecords(address, 5000, func(_ int64, write writeset.Write) { visitCounts[string(write.Key)]++ })
+		address, err = engine.ScanRecords(address, 5000, func(write writeset.Write) { visitCounts[string(write.Key)]++ })
 		requireNoError(t, err)
 	}
 	for index := deletedCount; index < paymentCount+valueCount; index++ {

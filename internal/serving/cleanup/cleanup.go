@@ -17,13 +17,16 @@ const (
 	// One transaction has at most maxDeletionCount keys, and ends at maxKeySize bytes of them.
 	maxDeletionCount = 256
 	maxKeySize       = 32 << 10
+	// One step scans scanValueCount values, or scanRecordSize bytes of records.
+	scanValueCount = 4096
+	scanRecordSize = 1 << 20
 )
 
 // Storage is the part of a storage.Engine that a Job uses.
 type Storage interface {
 	command.Reader
-	ScanValues(first, last uint64, count int, visit func(key, value []byte)) (next uint64, err error)
-	ScanRecords(address, size int64, visit func(address int64, write writeset.Write)) (next int64, isFileEnd bool, err error)
+	ScanValues(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error)
+	ScanRecords(address, size int64, visit func(write writeset.Write)) (next int64, err error)
 	Flush() error
 }
 
@@ -37,7 +40,9 @@ type Job struct {
 	// committed is what the last call has stored, and scanned what follows once pending is deleted.
 	committed, scanned command.CleanupProgress
 	pending            []command.Deletion
-	records            recordScan
+	// address is where the scan of records continues. It is of no use to another node, which starts again.
+	address   int64
+	isFlushed bool
 }
 
 // Step is the result of Job.PlanStep.
@@ -70,6 +75,7 @@ func (j *Job) PlanStep(epoch gtid.Epoch) (step Step, err error) {
 	}
 	if len(j.pending) == 0 && j.scanned.Phase == j.committed.Phase {
 		if err := j.scan(); err != nil {
+			j.pending = nil
 			return step, err
 		}
 	}
@@ -103,4 +109,37 @@ func (j *Job) findBlockingChannel() (*channel.ID, error) {
 		return nil, nil
 	}
 	return new(j.awaited[0].ID), nil
+}
+
+func (j *Job) scan() error {
+	if j.scanned.Phase == command.CleanupValues {
+		next, err := j.storage.ScanValues(j.scanned.Cursor, scanValueCount, func(key, value []byte) {
+			j.addWrite(writeset.Write{Kind: writeset.Put, Key: key, Value: value})
+		})
+		if err == nil {
+			if j.scanned.Cursor = next; next == 0 {
+				j.scanned.Phase = command.CleanupRecords
+			}
+		}
+		return err
+	}
+	if !j.isFlushed { // The scan of records covers only files.
+		if err := j.storage.Flush(); err != nil {
+			return err
+		}
+		j.isFlushed = true
+	}
+	next, err := j.storage.ScanRecords(j.address, scanRecordSize, j.addWrite)
+	if err == nil {
+		if j.address = next; next == 0 {
+			j.scanned.Phase = command.CleanupDone
+		}
+	}
+	return err
+}
+
+func (j *Job) addWrite(write writeset.Write) {
+	if deletion, found := command.FindDeletion(j.ownership, write); found {
+		j.pending = append(j.pending, deletion)
+	}
 }

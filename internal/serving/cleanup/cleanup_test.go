@@ -2,7 +2,6 @@ package cleanup
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/writeset"
-	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
 
@@ -34,8 +32,8 @@ func compareHash(key []byte, hash uint64) int {
 	return slices.Compare([]uint64{xxh3.Hash(key)}, []uint64{hash})
 }
 
-func (s orderedStorage) ScanValues(first, last uint64, count int, visit func(key, value []byte)) (uint64, error) {
-	for index, _ := slices.BinarySearchFunc(s.values, first, compareHash); index < len(s.values) && xxh3.Hash(s.values[index]) <= last; index++ {
+func (s orderedStorage) ScanValues(first uint64, count int, visit func(key, value []byte)) (uint64, error) {
+	for index, _ := slices.BinarySearchFunc(s.values, first, compareHash); index < len(s.values); index++ {
 		if count--; count < 0 {
 			return xxh3.Hash(s.values[index]), nil
 		}
@@ -44,21 +42,21 @@ func (s orderedStorage) ScanValues(first, last uint64, count int, visit func(key
 	return 0, nil
 }
 
-func (s orderedStorage) ScanRecords(address, size int64, visit func(int64, writeset.Write)) (next int64, isFileEnd bool, err error) {
+func (s orderedStorage) ScanRecords(address, size int64, visit func(writeset.Write)) (next int64, err error) {
 	end := min(address+min(size, 1000), int64(len(s.records)))
 	if address >= end {
-		return 0, true, nil
+		return 0, nil
 	}
 	for ; address < end; address++ {
-		visit(address, writeset.Write{Kind: writeset.PutRecord, Key: s.records[address], Value: []byte{5, 0, 0, 1}})
+		visit(writeset.Write{Kind: writeset.PutRecord, Key: s.records[address], Value: []byte{5, 0, 0, 1}})
 	}
-	return end, end == int64(len(s.records)), nil
+	return end, nil
 }
 
 func (orderedStorage) Flush() error { return nil }
 
-func TestJobDeletesEachForeignKeyOnceAndSpreadsTheHashes(t *testing.T) {
-	const keyCount, windowSize, rangeCount = 40_000, 2000, 8
+func TestJobDeletesEachForeignKeyOnce(t *testing.T) {
+	const keyCount = 40_000
 	storage := orderedStorage{commandtest.NewStore(), listOrderedKeys("value", keyCount), listOrderedKeys("record", keyCount)}
 	ownership := split.NewOwnership(0, 1, []split.Fork{{Split: split.Split{Child: 1, Slots: hashslot.Ranges{{First: 0, Last: hashslot.Count / 2}}}}})
 	job, err := NewJob(storage, ownership, func() (channel.State, error) { return channel.State{}, nil })
@@ -75,16 +73,7 @@ func TestJobDeletesEachForeignKeyOnceAndSpreadsTheHashes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for start := 0; start+windowSize <= len(deleted); start += windowSize {
-		var counts [rangeCount]int
-		for _, key := range deleted[start : start+windowSize] {
-			counts[xxh3.Hash(key)/(math.MaxUint64/rangeCount+1)]++
-		}
-		if slices.Max(counts[:]) > windowSize/rangeCount*3/2 {
-			t.Fatalf("the deletions from index=%d have counts=%v by range of hashes, expected about equal ones", start, counts)
-		}
-	}
-	expected := slices.DeleteFunc(slices.Concat(storage.values, storage.records), func(key []byte) bool { return !command.IsForeignKey(ownership, key) })
+	expected := slices.DeleteFunc(slices.Concat(storage.values, storage.records), func(key []byte) bool { return !ownership.Excludes(hashslot.Compute(key)) })
 	slices.SortFunc(expected, slices.Compare)
 	if slices.SortFunc(deleted, slices.Compare); !slices.EqualFunc(deleted, expected, slices.Equal) {
 		t.Errorf("deleted key_count=%d, expected each of %d once", len(deleted), len(expected))

@@ -33,7 +33,7 @@ const (
 // CleanupProgress is how far a shard has deleted what its present forks exclude.
 type CleanupProgress struct {
 	Phase CleanupPhase
-	// Cursor is where the scan of CleanupValues continues, on any node.
+	// Cursor is the next hash of CleanupValues.
 	Cursor uint64
 }
 
@@ -65,7 +65,7 @@ type Deletion struct {
 // FindDeletion takes a write that storage holds. It returns the deletion of its key if ownership excludes its slot. The records of channels have none.
 func FindDeletion(ownership *split.Ownership, write writeset.Write) (deletion Deletion, found bool) {
 	key, encoded, isRecord := write.Key, write.Value, write.Kind != writeset.Put
-	if !IsForeignKey(ownership, key) || len(encoded) == 0 {
+	if slot, hasSlot := findStoredSlot(key); !hasSlot || !ownership.Excludes(slot) || len(encoded) == 0 {
 		return deletion, false
 	}
 	deletion = Deletion{key: bytes.Clone(key), value: storedValue{kind: valueKind(encoded[0])}, isRecord: isRecord, isTimed: write.Kind == writeset.PutTimedRecord}
@@ -75,12 +75,6 @@ func FindDeletion(ownership *split.Ownership, write writeset.Write) (deletion De
 		deletion.value.payload = bytes.Clone(encoded[1:])
 	}
 	return deletion, true
-}
-
-// IsForeignKey reports whether a stored key belongs to a slot that ownership excludes.
-func IsForeignKey(ownership *split.Ownership, key []byte) bool {
-	slot, hasSlot := findStoredSlot(key)
-	return hasSlot && ownership.Excludes(slot)
 }
 
 func findStoredSlot(key []byte) (slot int, found bool) {

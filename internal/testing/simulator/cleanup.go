@@ -7,11 +7,8 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
-// ScanValues implements cleanup.Storage. It visits every value in the first range.
-func (e *engine) ScanValues(first, _ uint64, _ int, visit func(key, value []byte)) (uint64, error) {
-	if first > 0 {
-		return 0, nil
-	}
+// ScanValues implements cleanup.Storage. It visits every value in one call.
+func (e *engine) ScanValues(_ uint64, _ int, visit func(key, value []byte)) (uint64, error) {
 	e.keys.Scan(func(key string, stored storedValue) bool {
 		if stored.kind == writeset.Put && stored.value != writeset.ExpiredValue {
 			visit([]byte(key), []byte(stored.value))
@@ -21,18 +18,15 @@ func (e *engine) ScanValues(first, _ uint64, _ int, visit func(key, value []byte
 	return 0, nil
 }
 
-// ScanRecords implements cleanup.Storage. It has one file, which it visits whole, and in which every record has address 0.
-func (e *engine) ScanRecords(address, _ int64, visit func(int64, writeset.Write)) (next int64, isFileEnd bool, err error) {
-	if address > 0 {
-		return 0, true, nil
-	}
+// ScanRecords implements cleanup.Storage. It visits every record in one call.
+func (e *engine) ScanRecords(_, _ int64, visit func(writeset.Write)) (int64, error) {
 	e.keys.Scan(func(key string, stored storedValue) bool {
 		if stored.kind != writeset.Put && stored.value != writeset.ExpiredValue {
-			visit(0, writeset.Write{Kind: stored.kind, Key: []byte(key), Value: []byte(stored.value)})
+			visit(writeset.Write{Kind: stored.kind, Key: []byte(key), Value: []byte(stored.value)})
 		}
 		return true
 	})
-	return 1, true, nil
+	return 0, nil
 }
 
 // Flush implements cleanup.Storage.
