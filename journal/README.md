@@ -89,6 +89,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 - [The replication log's format](log-format.md)
 - [The storage layout](storage-layout.md)
+- [Writes in hash order](memtable-overflow.md)
 - [Storing payments with time-ordered ids](time-ordered-storage.md)
 - [Digests, expiry and the repair of storage](expiry-and-repair.md)
 - [Stalls on the disk side, and cold accounts](storage-stalls.md)

@@ -33,11 +33,12 @@ The first version deleted keys as the scans found them. It passed every test, an
 The stall on tmpfs excluded the disk, and those two runs took almost twice the processor time. A memtable's index uses linear probing in hash order, which its flush and its cursors rely on.
 Keys from a narrow range of hashes all have their home in a few slots, and form one cluster that every insertion walks. A slower pace only makes the cluster shorter.
 
-Both scans now take blocks of about eight neighbours, in bit-reversed order, so any prefix of the deletions covers all hashes evenly. A record file is first indexed by a sequential read.
+Both scans then took blocks of about eight neighbours, in bit-reversed order, so any prefix of the deletions covered all hashes evenly. A record file was first indexed by a sequential read.
 
 | three alternating runs of 35 s on tmpfs, a step every 5 ms | late (%) | longest wait (ms) | processor time (s) |
 |---|---|---|---|
 | Hash order | 0, 13.3, 10.5 | 50, 7,275, 5,341 | 499, 456, 580 |
 | Bit-reversed blocks | 0, 0, 0 | 16, 15, 18 | 329, 330, 318 |
 
-Those runs did not record when the cleanup ended. A client that writes each key of a `SCAN` meets the same cluster, which is a known issue. Bounding the probes would need an ordered overflow index on the path of every read, and was not tried.
+Those runs did not record when the cleanup ended. A client that wrote each key of a `SCAN` still met the same cluster. The memtable now [bounds its probes](memtable-overflow.md), and the scans are sequential again.
+The bit-reversed form is the commit "Spread a cleanup's deletions over all hashes". It read each record file twice, the second time in random blocks.
