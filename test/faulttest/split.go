@@ -52,6 +52,7 @@ func StartSplitRun(t *testing.T) *SplitRun {
 	for _, spare := range r.Config.SpareNodes {
 		options.Nodes = append(slices.Clip(options.Nodes), checker.Node{ID: spare.ID, Address: spare.Client.Address})
 	}
+	options.HasSpareNodes = true
 	r.Moved = startRecorder(movedSlots, keptSlots)
 	r.WaitForPrimary()
 	return r

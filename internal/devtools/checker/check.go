@@ -121,6 +121,7 @@ func Check(record *Record, limits Limits) *Report {
 	c.checkOrder()
 	c.checkRegisters()
 	c.checkFeeds()
+	c.checkTokenShards()
 	c.checkGaps()
 	c.checkPlainWrites()
 	c.checkPipelineOrder()

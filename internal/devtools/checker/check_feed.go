@@ -45,9 +45,10 @@ func (c *checker) checkFeedRun(run FeedRun, committed map[gtid.GTID]FeedChange) 
 		}
 		previous, isReceived[change.GTID] = change.GTID, true
 	}
-	end := min(run.Last.Sequence, *cmp.Or(c.record.MovedAfter, &run.Last.Sequence))
 	for id := range committed {
-		if run.After.Sequence < id.Sequence && id.Sequence <= end && !isReceived[id] {
+		// A source's feed continues after a split, with the sequences that its child uses too.
+		isOfChild := c.record.FollowsSplits && id.Epoch.IsForked() && id.Epoch.Generation() > run.Last.Epoch.Generation()
+		if run.After.Sequence < id.Sequence && id.Sequence <= run.Last.Sequence && !isOfChild && !isReceived[id] {
 			c.addViolation(PromiseFeed, "%s lacks the committed gtid=%s", name, id)
 		}
 	}

@@ -74,7 +74,7 @@ func (w *workload) encodeCommand(operation *Operation) (string, []any) {
 		accounts = append(accounts, w.formatKey(accountSpace, account))
 	}
 	if operation.Kind == KindTokenRead || operation.Kind == KindForeignRead {
-		return "READAFTER", append([]any{accounts[0], gtid.Token{Shard: w.shard + operation.shardOffset, GTID: operation.GTID}.String(), "MGET"}, accounts...)
+		return "READAFTER", append([]any{accounts[0], gtid.Token{Shard: w.shard + operation.ShardOffset, GTID: operation.GTID}.String(), "MGET"}, accounts...)
 	}
 	return "MGET", accounts
 }
@@ -211,6 +211,6 @@ func (w *workload) decodeToken(operation *Operation, text string) error {
 	if err == nil && token.Shard != w.shard && (!w.followsSplits || !isChildToken(token, w.shard)) {
 		err = fmt.Errorf("expected a token of shard=%d", w.shard)
 	}
-	operation.GTID, operation.shardOffset = token.GTID, token.Shard-w.shard
+	operation.GTID, operation.ShardOffset = token.GTID, token.Shard-w.shard
 	return err
 }

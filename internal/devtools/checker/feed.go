@@ -22,6 +22,8 @@ const roamingRequestCount = 4
 type FeedRun struct {
 	// Node is empty for the consumer that keeps moving to the next node.
 	Node string `json:"node,omitempty"`
+	// ShardOffset is how far the feed's shard is above the record's. The roaming consumer follows the keys through splits.
+	ShardOffset int `json:"shard_offset,omitempty"`
 	// After and Last are the tokens that the run started from and ended with.
 	After   gtid.GTID    `json:"after"`
 	Last    gtid.GTID    `json:"last"`
@@ -40,37 +42,48 @@ type FeedChange struct {
 
 // consumer follows the change feed on one node, or on each node in turn.
 type consumer struct {
-	recorder   *Recorder
-	nodeIndex  int
-	isAttached bool
-	runs       []FeedRun
+	recorder  *Recorder
+	nodes     []Node
+	nodeIndex int
+	// shardOffset is that of the next run, and cursor the token from which the present one continues.
+	shardOffset int
+	cursor      gtid.Token
+	isAttached  bool
+	runs        []FeedRun
 	// isInRun is false until a node has named a token to start from.
 	isInRun bool
 	// purgedNodes holds those that cannot continue the run.
-	purgedNodes map[int]bool
+	purgedNodes map[string]bool
 }
 
 // newConsumers returns the roaming consumer, and then one for each node.
 func (r *Recorder) newConsumers() []*consumer {
-	consumers := []*consumer{{recorder: r, purgedNodes: map[int]bool{}}}
+	consumers := []*consumer{{recorder: r, nodes: r.options.Nodes, purgedNodes: map[string]bool{}}}
 	for index := range r.options.Nodes {
-		consumers = append(consumers, &consumer{recorder: r, nodeIndex: index, isAttached: true, purgedNodes: map[int]bool{}})
+		consumers = append(consumers, &consumer{recorder: r, nodes: r.options.Nodes, nodeIndex: index, isAttached: true, purgedNodes: map[string]bool{}})
 	}
 	return consumers
 }
 
 // run consumes the feed until ctx ends or it has reached the sequence end.
 func (c *consumer) run(ctx context.Context, end gtid.Sequence) {
-	nodes := c.recorder.options.Nodes
 	for !c.hasReached(end) && wakeup.Sleep(ctx, redialInterval) {
-		if connection, err := c.recorder.dial(ctx, nodes[c.nodeIndex], RouteDirect, routedTimeout); err == nil {
+		if !c.isAttached && !c.isInRun { // The line of a split may be purged.
+			c.shardOffset = max(c.shardOffset, c.recorder.workload.getShardOffset())
+		}
+		if c.shardOffset > 0 && c.nodeIndex == 0 {
+			if nodes, _ := c.recorder.listOwnerNodes(ctx); len(nodes) > 0 { // The next round asks another node.
+				c.nodes = nodes
+			}
+		}
+		if connection, err := c.recorder.dial(ctx, c.nodes[c.nodeIndex], RouteDirect, routedTimeout); err == nil {
 			stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 			c.runConnection(ctx, connection)
 			stop()
 			_ = connection.Close()
 		}
 		if !c.isAttached {
-			c.nodeIndex = (c.nodeIndex + 1) % len(nodes)
+			c.nodeIndex = (c.nodeIndex + 1) % len(c.nodes)
 		}
 	}
 }
@@ -84,8 +97,8 @@ func (c *consumer) runConnection(ctx context.Context, connection *connection) {
 		isAtEnd, err := c.readBatch(connection)
 		refusal, _ := errors.AsType[redis.Error](err)
 		if code := errorcode.Parse(string(refusal)); code == errorcode.Purged {
-			c.purgedNodes[c.nodeIndex] = true
-			c.isInRun = c.isInRun && !c.isAttached && len(c.purgedNodes) < len(c.recorder.options.Nodes)
+			c.purgedNodes[connection.nodeID] = true
+			c.isInRun = c.isInRun && !c.isAttached && len(c.purgedNodes) < len(c.nodes)
 		} else if c.isInRun && (code == errorcode.BadToken || errors.Is(err, errInvalidChanges)) {
 			c.runs[len(c.runs)-1].Error, c.isInRun = fmt.Sprintf("node=%s: %v", connection.nodeID, err), false
 		}
@@ -95,12 +108,16 @@ func (c *consumer) runConnection(ctx context.Context, connection *connection) {
 	}
 }
 
-var errInvalidChanges = errors.New("invalid reply to CASCADE.CHANGES")
+var (
+	errInvalidChanges = errors.New("invalid reply to CASCADE.CHANGES")
+	errKeysMoved      = errors.New("the feed continues on another shard")
+)
 
 func (c *consumer) readBatch(connection *connection) (isAtEnd bool, err error) {
-	arguments := []any{c.recorder.options.Shard, "COUNT", 0}
+	shard := c.recorder.options.Shard + c.shardOffset
+	arguments := []any{shard, "COUNT", 0}
 	if c.isInRun {
-		arguments[1], arguments[2] = "AFTER", gtid.Token{Shard: c.recorder.options.Shard, GTID: c.runs[len(c.runs)-1].Last}.String()
+		arguments[1], arguments[2] = "AFTER", c.cursor.String()
 	}
 	if c.recorder.options.FollowsSplits {
 		arguments = append(arguments, "SPLITS")
@@ -118,22 +135,27 @@ func (c *consumer) readBatch(connection *connection) (isAtEnd bool, err error) {
 		return false, fmt.Errorf("%w: %w", errInvalidChanges, err)
 	}
 	if clear(c.purgedNodes); !c.isInRun {
-		started := FeedRun{After: committed.GTID, Last: committed.GTID}
+		started := FeedRun{ShardOffset: c.shardOffset, After: committed.GTID, Last: committed.GTID}
 		if c.isAttached {
 			started.Node = connection.nodeID
 		}
-		c.runs, c.isInRun = append(c.runs, started), true
+		c.runs, c.isInRun, c.cursor = append(c.runs, started), true, committed
 		return true, nil
 	}
 	run := &c.runs[len(c.runs)-1]
 	for _, line := range lines {
-		change, err := c.recorder.workload.decodeChange(line)
-		if err != nil {
+		change, changeErr := c.recorder.workload.decodeChange(line)
+		after, isMoved, moveErr := c.recorder.workload.findMove(line)
+		if err := errors.Join(changeErr, moveErr); err != nil {
 			return false, fmt.Errorf("%w: %w", errInvalidChanges, err)
 		}
-		run.Changes = append(run.Changes, change)
+		if run.Changes = append(run.Changes, change); isMoved && !c.isAttached {
+			run.Last, c.cursor, c.shardOffset = change.GTID, after, after.Shard-c.recorder.options.Shard
+			c.runs = append(c.runs, FeedRun{ShardOffset: c.shardOffset, After: change.GTID, Last: change.GTID})
+			return false, errKeysMoved
+		}
 	}
-	run.Last = next.GTID
+	run.Last, c.cursor = next.GTID, next
 	return next == committed, nil
 }
 
@@ -178,27 +200,13 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 // finishFeeds gives the roaming consumer until ctx ends to reach the last
 // acknowledged write. It has no run if no node has had the command.
 func (r *Recorder) finishFeeds(ctx context.Context) {
-	last := r.workload.lastAcknowledged
-	if r.workload.shardOffset > 0 {
-		last = r.findLastUnmoved()
-		r.record.MovedAfter = &last.Sequence
-	}
+	last, shardOffset := r.workload.lastAcknowledged, r.workload.shardOffset
 	if roaming := r.consumers[0]; len(roaming.runs) > 0 {
-		if roaming.run(ctx, last.Sequence); !roaming.hasReached(last.Sequence) {
-			roaming.runs[len(roaming.runs)-1].Error = fmt.Sprintf("no node served the acknowledged gtid=%s", last)
+		if roaming.run(ctx, last.Sequence); !roaming.hasReached(last.Sequence) || roaming.shardOffset < shardOffset {
+			roaming.runs[len(roaming.runs)-1].Error = fmt.Sprintf("no node served the acknowledged gtid=%s of shard=%d", last, r.options.Shard+shardOffset)
 		}
 	}
 	for _, c := range r.consumers {
 		r.record.Feeds = append(r.record.Feeds, c.runs...)
 	}
-}
-
-// findLastUnmoved returns the last write that the record's own shard has acknowledged.
-func (r *Recorder) findLastUnmoved() (last gtid.GTID) {
-	for _, operation := range r.ListOperations() {
-		if operation.IsAcknowledgement() && operation.shardOffset == 0 && operation.GTID.Sequence > last.Sequence {
-			last = operation.GTID
-		}
-	}
-	return last
 }

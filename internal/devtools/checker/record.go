@@ -124,11 +124,11 @@ type Operation struct {
 	// GTID is from the reply, or is the token that a token read sent.
 	GTID     gtid.GTID `json:"gtid,omitzero"`
 	Balances *Balances `json:"balances,omitempty"`
+	// ShardOffset is how far the shard of the token with GTID is above the record's. Only a split raises it.
+	ShardOffset int `json:"shard_offset,omitempty"`
 
 	requestCount int
 	isAtomic     bool
-	// shardOffset is how far the shard of the token with GTID is above the record's. Only a split raises it.
-	shardOffset int
 }
 
 func (o *Operation) String() string {
@@ -226,8 +226,6 @@ type Record struct {
 	PlainWriteCounts []int64 `json:"plain_write_counts,omitempty"`
 	// FollowsSplits is that of the Options.
 	FollowsSplits bool `json:"follows_splits,omitempty"`
-	// MovedAfter is nil unless a split has moved the keys. Later transactions may be in the feed of another shard.
-	MovedAfter *gtid.Sequence `json:"moved_after,omitempty"`
 	// CrossShard is nil without Options.PayeeShards.
 	CrossShard *CrossShardRecord `json:"cross_shard,omitempty"`
 	// UnverifiedNodes did not serve the last acknowledged write after the load.

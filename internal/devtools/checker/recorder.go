@@ -47,8 +47,10 @@ type Options struct {
 	Shard, ShardCount int
 	// SlotsByShard, unless nil, replaces the even shares of ShardCount as the slots from which each shard's keys are chosen.
 	SlotsByShard map[int]hashslot.Ranges
-	// FollowsSplits lets a split move the keys to a new shard, whose nodes need not be in Nodes. The change feed is then checked only up to that move.
+	// FollowsSplits lets a split move the keys to a new shard, whose nodes need not be in Nodes.
 	FollowsSplits bool
+	// HasSpareNodes says that Nodes also lists the nodes of that new shard.
+	HasSpareNodes bool
 	// Nodes lists every node of the shard.
 	Nodes []Node
 	// TLS, Username and Password are optional.

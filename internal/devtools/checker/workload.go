@@ -40,10 +40,10 @@ type workload struct {
 	// mutex guards Keys.PaymentTimes. The rest of Keys, isRestricted and precedesUpgrade are set before the load starts.
 	Keys
 	// isRestricted says that the account has the payments role, and precedesUpgrade that the shard had no ATOMIC at the start.
-	isRestricted, precedesUpgrade bool
-	shard                         int
-	startedAt                     time.Time
-	hasExpiry, followsSplits      bool
+	isRestricted, precedesUpgrade           bool
+	shard                                   int
+	startedAt                               time.Time
+	hasExpiry, followsSplits, hasSpareNodes bool
 
 	mutex           sync.Mutex
 	hasAtomic       bool
@@ -71,6 +71,7 @@ func newWorkload(options Options) *workload {
 		retries:            make(chan int, retryQueueSize),
 		incrementRetries:   make(chan int, retryQueueSize),
 		followsSplits:      options.FollowsSplits,
+		hasSpareNodes:      options.HasSpareNodes,
 		startedAt:          time.Now(),
 		hasExpiry:          options.PaymentRetention > 0,
 		isDeclined:         map[int]bool{},
@@ -110,7 +111,7 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 		w.chooseIncrement(&operation)
 	case KindForeignRead:
 		operation.GTID = gtid.GTID{Epoch: w.lastAcknowledged.Epoch + 1, Sequence: w.lastAcknowledged.Sequence}
-		if operation.shardOffset = w.shardOffset; w.followsSplits {
+		if operation.ShardOffset = w.shardOffset; w.hasSpareNodes && w.shardOffset == 0 {
 			operation.GTID.Epoch = w.lastAcknowledged.Epoch - 1 // A child takes any later token of its source for the fork.
 		}
 	case KindTransfer:
@@ -126,7 +127,7 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 	case KindGetRegister:
 		operation.Register = max(0, w.registerWriteCount/writesPerRegister-w.random.IntN(recentRegisterCount))
 	case KindTokenRead:
-		operation.GTID, operation.shardOffset = w.lastAcknowledged, w.shardOffset
+		operation.GTID, operation.ShardOffset = w.lastAcknowledged, w.shardOffset
 	}
 	return operation
 }
@@ -171,7 +172,7 @@ func (w *workload) observeOutcome(operation *Operation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
-		w.lastAcknowledged, w.shardOffset = operation.GTID, operation.shardOffset
+		w.lastAcknowledged, w.shardOffset = operation.GTID, operation.ShardOffset
 	}
 	w.hasAtomic = w.hasAtomic || operation.Error == formCode
 	if operation.isCounterTransaction() && operation.isAnswered() {
