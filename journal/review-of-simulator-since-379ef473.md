@@ -11,10 +11,10 @@ read every change to `internal/testing` and `.ci` up to 13ae8aef. No second revi
 | `waitForFork` lets the operator cancel a refused split | **It took the product's word.** A refusal now needs a recovery or a blocked payment. | A product that refused every fork passed 10 of 10 payment seeds. It now fails the first six. |
 | CI runs the new seed tests with 100 or 30 seeds | **Their coverage and the bound on early ends could not fail.** All six now run 100 seeds, and are checked. | Both checks started at 300 seeds. |
 | `listSharedEnds` skips the other side's older logs | Narrowed: the chosen log counts. | It skipped more than the planner does. Counting every log within the kept history was a wrong guess: in imposed-fork seed 158 the planner omits one by design, and warns. |
-| `checkDurability` skips a child before its first commit | Valid, but narrowed to that. | It skipped any shard with an empty ack set. |
+| `checkDurability` skips a child before its first commit | Narrowed to that, and later replaced: the source's voters must hold the inherited history. | It skipped any shard with an empty ack set. |
 | The counters skip a token of a lost frame | Valid, but narrowed to a configuration frame after the write. | P3 allows a read with that token to be refused. |
 | `TestSplitSeedReplaysExactly` runs one seed | Undone. | The cause, a pointer in the trace, was fixed. All four seeds replay. |
-| Redundant mutants run `TestImposedForkSeeds` | They skip it, like all cluster seeds. | It was an oversight that cost 600 seeds. |
+| Redundant mutants run `TestImposedForkSeeds` | **Weaker:** they skipped it, like all cluster seeds. They now run 10 seeds of each cluster test. | 200 seeds of that one test cost too much. Without any, nothing tested their arguments under splits. |
 
 ## Kept
 
@@ -35,4 +35,13 @@ read every change to `internal/testing` and `.ci` up to 13ae8aef. No second revi
 
 - A seed with a gap checks no payment, even an unrelated one: 5 of the 300 seeds of the three tests with payments and splits. Any earlier warning on either side satisfies the new check.
 - The simulator does not obey the refusal of `CheckSharedFrames`. Only a unit test covers it.
-- With a retention, `statement` does not notice a missing line. `hold-timeout` takes the product's word that a clock is not yet synchronized.
+- The simulated cleanup does not wait for the child's election, so no seed checks that the product's does.
+
+## Restored later
+
+| Check | Was | Is |
+|---|---|---|
+| `statement` under a retention | Any line could be missing. | Only one from before the time up to which the simulator has asked an owner of the account to expire. An expiry that is 500 ms early fails 2 of the first 31 seeds. Asking only the shard that wrote the line was a wrong guess: a child expires inherited lines, as in seed 61. |
+| `hold-timeout` | No limit for 1 s after any primary had reported its clock as unsynchronized. | Only on that shard, and only if the simulator has not yet given that process a majority's readings. |
+
+The model that restored these also wrote the new checks. No other has read them.

@@ -8,8 +8,8 @@ No change hid a wrong answer of the product. Nobody has reviewed the reviewer's 
 
 | Change or test | Experiment | Verdict |
 |---|---|---|
-| After a split, the checker accepts a later shard in any token | Without that allowance, both fault tests of splits fail: a stored payment has only a GTID, and the read-back adds the first shard. | **Narrowed** to transactions in a forked epoch. It would have passed a retry that names the child for the source's transaction, which the product once did. |
-| The checker compares the feed only up to a move | No consumer had to reach the move. | **Tightened:** one must reach the source's last acknowledged write. A child's feed is tested only without faults, in `test/backup`. |
+| After a split, the checker accepts a later shard in any token | Without that allowance, both fault tests of splits fail: a stored payment has only a GTID, and the read-back adds the first shard. | **Narrowed** to transactions in a forked epoch. It would have passed a retry that names the child for the source's transaction, which the product once did. Each token must now also name the shard whose feed has its epoch. |
+| The checker compares the feed only up to a move | No consumer had to reach the move. | **Replaced:** one consumer follows the split's line into the child's feed, and must reach the last acknowledged write there. |
 | `TestSaturatingAccountsShareByPriority` allows a ratio of 2 to 5, for 2.5 to 3.5 | Over 2 s the ratio was 2.1 to 4.1 in 124 runs. Over 10 s it was 2.7 to 3.4 in 241. | **Replaced:** it measures for 10 s, and allows 2.5 to 3.7. |
 | New: `TestRoutesArriveWhileSourcesFail` | It failed in 4 of 184 runs: a random delay followed the timeout of a silent source. | **The product changed**, and omits that delay. The unchanged test then passed 182 runs. |
 
@@ -22,7 +22,7 @@ No change hid a wrong answer of the product. Nobody has reviewed the reviewer's 
 | Placement tests count by host | The policy changed. The counts are exact, and shards with hosts of their own are still counted by zone. |
 | Direct redis-py may reorder after a crash | Its source confirms the cause. It also repeats a pipeline one command at a time after a lost connection, so avoiding `MOVED` would not help, and no node sees the skipped command. Each request must still execute once. |
 | The checker counts `cause=overload` as a refusal | The manual defines it so, and the checker verifies that the attempt had no effect. |
-| With spare nodes, the checker's foreign token has an earlier epoch instead of a later one | H7 lets a child serve a later token of its source. So `cascade check` on such a cluster does not test that a future epoch is refused; the fault tests without a split still do. |
+| With spare nodes, the checker's foreign token has an earlier epoch instead of a later one | H7 lets a child serve a later token of its source. That now applies only while the recorder sends a source's token to the child's nodes, which `cascade check` never does. Otherwise the epoch is a future one again. |
 | `TestClientsFollowSplits` has a failure timeout of 5 s | It injects no fault of a node, and its assertions are the same. `TestSplitSurvives…` covers elections with the default. |
 | `TestOverloadIsRefusedAndSparesOtherAccount` allows 250 ms, for 120 ms | The old bound was inside the variation: 3 of 125 runs had 125 ms, and none had more. |
 | The shedder's test expects four refusals in twice the time, and has no case of a gateway | Both follow changes of the design. `TestBacklogOfSharedUpstreamIsRefused` covers the gateway. |

@@ -28,3 +28,8 @@ So a small walker pairs the YAML tree with the struct, and leaves only scalars t
 variants of a valid file (encodings, line endings, quoting and the like), 22 were accepted and 8 refused. Three
 refusals needed a change: quoted numbers are now accepted, a missing key says that it is missing, and a syntax
 error mentions white space as a likely cause.
+
+## Failed logins across connections
+
+A limit stops guessing only if it refuses the right password too. A node sees all clients of a gateway at one address, and a gateway logs in again at each failover. So a limit for each address, or each address and
+account, would let one client with an outdated password lock out a payment service at its next failover. It was not built: the generated passwords cannot be guessed.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -17,7 +18,7 @@ import (
 )
 
 // The interval between exchanges of clock readings doubles within these bounds after a start.
-// A voter whose steady clock has yet to start asks at least every clockStartInterval.
+// A voter that has not heard a majority yet asks at least every clockStartInterval.
 const (
 	minClockSyncInterval = 20 * time.Millisecond
 	clockStartInterval   = 100 * time.Millisecond
@@ -83,20 +84,33 @@ func (h *Host) synchronizeShardClock(ctx context.Context) {
 		interval = delays.NextBackOff()
 		isVoter := own.Role == shard.RoleVoter
 		if isVoter || !h.shardClock.IsStarted() {
-			h.applyClockReadings(queryMembers(ctx, h.listClockVoters(), func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
-				reading, _ := client.ReadClock(ctx, voter.AdminAddress) // A silent voter has a zero reading.
-				return reading
-			}), isVoter)
+			h.applyClockReadings(h.queryClocks(ctx, h.listClockVoters(), client.ReadClock), isVoter)
 		}
-		if h.shardClock.IsStarted() {
+		if isVoter && h.shardClock.Now().Earliest.IsZero() && interval > clockStartInterval {
+			delays = wakeup.NewBackoff(clockStartInterval, maxClockSyncInterval)
+			interval = delays.NextBackOff()
+		} else if h.shardClock.IsStarted() {
 			if err := h.directory.WriteMetadata(datadir.ClockFile, h.shardClock.Read()); err != nil {
 				h.Logger.Warn("cannot save the steady clock", "error", err)
 			}
-		} else if isVoter && interval > clockStartInterval {
-			delays = wakeup.NewBackoff(clockStartInterval, maxClockSyncInterval)
-			interval = delays.NextBackOff()
 		}
 	}
+}
+
+// queryClocks returns one reading for each of voters, which is zero for a silent one. A running clock that has not been
+// synchronized waits only for a majority, because a hold that is placed until then can end late.
+func (h *Host) queryClocks(ctx context.Context, voters []topology.NodeSpec, readClock func(context.Context, string) (shardclock.Reading, error)) []shardclock.Reading {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isUrgent := h.shardClock.IsStarted() && h.shardClock.Now().Earliest.IsZero()
+	var answerCount atomic.Int64
+	return queryMembers(ctx, voters, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
+		reading, _ := readClock(ctx, voter.AdminAddress)
+		if isUrgent && !reading.Steady.IsZero() && 2*(answerCount.Add(1)+1) > int64(len(voters)+1) {
+			cancel()
+		}
+		return reading
+	})
 }
 
 // listClockVoters returns the other voters, or until its fork those of the shard that this one follows. The inherited

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -85,6 +87,29 @@ func TestWinnerStampsRecordsWithItsVotersTime(t *testing.T) {
 		})
 		if lead := time.Until(slow.host.shardClock.Now().Latest); lead < offset-time.Minute {
 			t.Errorf("the new primary stamps records lead=%v ahead of its slow clock, expected %v", lead, offset)
+		}
+	})
+}
+
+func TestOnlyFirstClockExchangeSkipsSilentVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{shardClock: shardclock.New(time.Now, time.Time{})}
+		voters := []topology.NodeSpec{{AdminAddress: "fast"}, {AdminAddress: "slow"}, {AdminAddress: "silent"}, {AdminAddress: "silent"}}
+		delays := map[string]time.Duration{"fast": time.Millisecond, "slow": 10 * time.Millisecond, "silent": time.Hour}
+		readClock := func(ctx context.Context, address string) (shardclock.Reading, error) {
+			select {
+			case <-time.After(delays[address]):
+				return shardclock.Reading{Wall: time.Now(), Steady: time.Now()}, nil
+			case <-ctx.Done():
+				return shardclock.Reading{}, ctx.Err()
+			}
+		}
+		for _, expected := range []time.Duration{delays["slow"], memberTimeout} {
+			startedAt := time.Now()
+			h.applyClockReadings(h.queryClocks(t.Context(), voters, readClock), true)
+			if duration, earliest := time.Since(startedAt), h.shardClock.Now().Earliest; duration != expected || earliest.IsZero() {
+				t.Errorf("the exchange took duration=%v and gave earliest=%v, expected %v and a time", duration, earliest, expected)
+			}
 		}
 	})
 }

@@ -132,7 +132,7 @@ func (c *accountChecker) isSurelyActive(h *holdHistory, t transaction) bool {
 
 // isSurelyOver reports whether h must count as timed out in t, whose request was first sent at sentAt.
 func (c *accountChecker) isSurelyOver(h *holdHistory, sentAt time.Duration, t transaction) bool {
-	return sentAt > h.placement.frame.builtAt+h.timeout+maxHoldDelay+c.getClockSpread() && !slices.ContainsFunc(c.payers.holders.unsynchronizedAt, func(at time.Duration) bool {
+	return sentAt > h.placement.frame.builtAt+h.timeout+maxHoldDelay+c.getClockSpread() && !slices.ContainsFunc(c.payers.holders.unsynchronizedAt[t.shardIndex], func(at time.Duration) bool {
 		return at <= t.frame.builtAt && at > t.frame.builtAt-time.Second
 	})
 }
@@ -266,6 +266,19 @@ func readWords(contents *database, format string, values ...any) []string {
 	return strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(reply))
 }
 
+// mayBeExpired reports whether the simulator has asked an owner of a to expire the line that t has written for moved.
+// A time-ordered record expires by the time in its key, and a copy by the clock that has stamped it.
+func (c *accountChecker) mayBeExpired(a *account, moved *leg, t transaction) bool {
+	lineTime := t.committedAt
+	if c.requiresTimedKeys {
+		lineTime = min(moved.drawnAt, t.frame.builtAt+c.minClockOffset)
+	}
+	return slices.ContainsFunc(c.listOwners(a.key), func(owner int) bool {
+		horizon, isRequested := c.payers.expiryHorizons[owner]
+		return isRequested && lineTime <= horizon
+	})
+}
+
 // checkStatement compares what the last committed state shows of a with the changes of its balance in the log.
 func (c *accountChecker) checkStatement(a *account) {
 	const fieldCount = 5 // The memos are empty.
@@ -281,6 +294,7 @@ func (c *accountChecker) checkStatement(a *account) {
 		previous = 0
 	}
 	var expected, actual []string
+	mayBeExpired := map[string]bool{}
 	for _, b := range c.balances[a] {
 		if amount := b.value - previous; amount != 0 {
 			moved := c.payers.legs[max(amount, -amount)-firstAmount]
@@ -288,7 +302,8 @@ func (c *accountChecker) checkStatement(a *account) {
 			if counterparty == a {
 				counterparty = moved.to
 			}
-			expected, previous = append(expected, fmt.Sprint(moved.key, " ", counterparty.key, " ", amount, " ", b.value)), b.value
+			line := fmt.Sprint(moved.key, " ", counterparty.key, " ", amount, " ", b.value)
+			expected, previous, mayBeExpired[line] = append(expected, line), b.value, c.mayBeExpired(a, moved, b.transaction)
 		}
 	}
 	for cursor := ""; cursor != "0"; {
@@ -300,9 +315,8 @@ func (c *accountChecker) checkStatement(a *account) {
 			actual = append(actual, strings.Join(fields[:fieldCount-1], " "))
 		}
 	}
-	if slices.Reverse(actual); c.payers.retention > 0 {
-		expected = slices.DeleteFunc(expected, func(line string) bool { return !slices.Contains(actual, line) })
-	}
+	slices.Reverse(actual)
+	expected = slices.DeleteFunc(expected, func(line string) bool { return mayBeExpired[line] && !slices.Contains(actual, line) })
 	if c.statistics["statement_line"] += len(actual); !slices.Equal(actual, expected) {
 		c.failf("statement", "account=%s has lines=%q, expected %q", a.key, actual, expected)
 	}

@@ -18,8 +18,8 @@ type holders struct {
 	holds []*hold
 	// wrongClocks holds the nodes whose wall clock has been off by more than maxRightClockOffset.
 	wrongClocks map[*node]bool
-	// unsynchronizedAt lists when a primary has built a frame before it had compared its clock with a majority.
-	unsynchronizedAt []time.Duration
+	// unsynchronizedAt lists for each shard when a primary has built a frame before the simulator had given it the clocks of a majority.
+	unsynchronizedAt map[int][]time.Duration
 }
 
 const maxRightClockOffset = 5 * time.Millisecond
@@ -37,7 +37,7 @@ type hold struct {
 // RunAccounts is RunCluster, RunLosses or RunSplitPayments with accounts in place of plain balances.
 func RunAccounts(seed uint64, trace io.Writer) (Statistics, error) {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
-	c.payers.holders = &holders{wrongClocks: map[*node]bool{}}
+	c.payers.holders = &holders{wrongClocks: map[*node]bool{}, unsynchronizedAt: map[int][]time.Duration{}}
 	switch seed % 4 {
 	case 0:
 		return c.runLosses()
@@ -123,7 +123,7 @@ func (p *payers) drawHold(tag string) *hold {
 
 // recordClockState precedes each frame that s builds.
 func (s *server) recordClockState() {
-	if h := s.clusterShard.cluster.payers.holders; h != nil && s.shardClock.Now().Earliest.IsZero() {
-		h.unsynchronizedAt = append(h.unsynchronizedAt, s.now)
+	if h := s.clusterShard.cluster.payers.holders; h != nil && !s.hasComparedClocks {
+		h.unsynchronizedAt[s.clusterShard.shardIndex] = append(h.unsynchronizedAt[s.clusterShard.shardIndex], s.now)
 	}
 }

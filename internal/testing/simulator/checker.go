@@ -128,18 +128,30 @@ func (c *checker) extendBranch(b *branch, id string, position gtid.Position) {
 // disks hold the whole history satisfy the published rule. An incarnation that
 // is lost can answer no fence, and so keeps the log that it last had.
 func (c *checker) checkDurability() {
+	last := c.getLastCommitted()
+	if c.clusterShard == nil || c.clusterShard.creation == nil || c.clusterShard.creation.oracle.firstWriteAt != 0 || c.commitEpoch != 0 {
+		c.checkHolders(last)
+		return
+	}
+	// A child holds its history by its own rule from its first commit on. Until then its source must, unless a forced failover has lost that.
+	if source := &c.clusterShard.creation.source.checker; source.contains(last) {
+		source.checkHolders(last)
+	} else if !slices.ContainsFunc(source.branches, func(b *branch) bool { return b.contains(last) }) {
+		c.failf("durability", "the child has inherited frame=%s, which its source has never committed", last)
+	}
+}
+
+// checkHolders checks that the rule is met for the history up to last.
+func (c *checker) checkHolders(last gtid.Position) {
 	if record := c.store.record; record.RecoverySource != nil || record.Primary == "" && record.PrimaryEpoch > c.commitEpoch {
 		return // No failover counts the old ack set after a recovery. checkCandidate and checkElected cover the source.
 	}
-	last := c.getLastCommitted()
 	holders := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool {
 		log := c.logs[incarnationKey{member.ID, member.Incarnation}]
 		isLacking := log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
 		return isLacking && c.lostCopy != lostCopy{member.ID, last}
 	})
-	// A child shard inherits its history, and holds it by its own rule from its first commit on.
-	isInherited := c.clusterShard != nil && c.clusterShard.creation != nil && c.clusterShard.creation.oracle.firstWriteAt == 0
-	if last.Sequence > 0 && !isInherited && !isRuleMet(c.configuration, holders) {
+	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
 }

@@ -17,8 +17,9 @@ import (
 )
 
 var (
-	mutantSeedCount    = flag.Int("mutant-seed-count", 5000, "number of seeds within which a mutant that no scenario catches must fail")
-	redundantSeedCount = flag.Int("redundant-seed-count", 200, "number of seeds that a redundant mutant must pass")
+	mutantSeedCount           = flag.Int("mutant-seed-count", 5000, "number of seeds within which a mutant that no scenario catches must fail")
+	redundantSeedCount        = flag.Int("redundant-seed-count", 200, "number of seeds that a redundant mutant must pass")
+	redundantClusterSeedCount = flag.Int("redundant-cluster-seed-count", 10, "number of seeds of each test of several shards that a redundant mutant must pass")
 )
 
 // mutant is an entry of testdata/mutants.txt, which describes the format.
@@ -117,12 +118,20 @@ func (m *mutant) findFailure(t *testing.T) string {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build mutant: %v\n%s", err, output)
 	}
-	arguments := []string{"-test.run=" + m.seedTestName, "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
-	if m.isRedundant {
-		arguments = []string{"-test.skip=Replays|ClusterSeeds|LossSeeds|AccountSeeds|ImposedForkSeeds|Split.*Seeds", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
-	} else if m.testName != "" {
-		arguments = []string{"-test.run=" + m.testName}
+	switch {
+	case m.isRedundant:
+		const clusterTests = "ClusterSeeds|LossSeeds|AccountSeeds|ImposedForkSeeds|Split.*Seeds"
+		return cmp.Or(
+			runTests(t, binary, directory, "-test.skip=Replays|"+clusterTests, "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)),
+			runTests(t, binary, directory, "-test.run="+clusterTests, fmt.Sprint("-seed-count=", *redundantClusterSeedCount)))
+	case m.testName != "":
+		return runTests(t, binary, directory, "-test.run="+m.testName)
 	}
+	return runTests(t, binary, directory, "-test.run="+m.seedTestName, "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount))
+}
+
+// runTests returns the first failure, or "".
+func runTests(t *testing.T, binary, directory string, arguments ...string) string {
 	run := exec.CommandContext(t.Context(), binary, append(arguments, "-test.failfast")...)
 	run.Dir, run.Env = directory, append(os.Environ(), "RAPID_NOFAILFILE=true")
 	output, err := run.CombinedOutput()

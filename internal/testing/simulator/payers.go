@@ -39,6 +39,8 @@ type payers struct {
 	atomicShare float64
 	// retention is 0 if no payment expires.
 	retention time.Duration
+	// expiryHorizons holds for each shard the latest time up to which it has been asked to expire payments.
+	expiryHorizons map[int]time.Duration
 	// keepsJournals makes ages count from the last agreement of the channels, as on a node. Otherwise payments expire sooner.
 	keepsJournals bool
 	holders       *holders
@@ -69,6 +71,7 @@ type leg struct {
 	from, to *account
 	amount   int64
 	hold     *hold
+	drawnAt  time.Duration
 }
 
 func (l *leg) String() string {
@@ -107,6 +110,7 @@ func (p *payers) start() {
 	}
 	p.schedule(p.drawDuration(0, time.Second), pay)
 	if p.retention > 0 {
+		p.expiryHorizons = map[int]time.Duration{}
 		p.expirePayments()
 	}
 }
@@ -156,6 +160,7 @@ func (p *payers) drawPayment() *payment {
 		added.to = p.drawAccount(func(a *account) bool {
 			return a != added.from && (a.tag == tag) == isLocal && (a.isPayer || !needsPayer)
 		})
+		added.drawnAt = p.now
 		p.legs, drawn.legs = append(p.legs, added), append(drawn.legs, added)
 		drawn.text += fmt.Sprintf("%s%s %s %s %s %d", prefix, name, added.key, source, added.to.key, added.amount)
 	}
@@ -212,6 +217,7 @@ func (p *payers) expirePayments() {
 			}
 			p.statistics["expiry_by_agreement"]++
 		}
+		p.expiryHorizons[s.clusterShard.shardIndex] = max(p.expiryHorizons[s.clusterShard.shardIndex], horizon)
 		commitTimes := s.checker.findBranch(s.progress.LeaderEpoch).commitTimes
 		count, _ := slices.BinarySearch(commitTimes, horizon)
 		sequence := min(gtid.Sequence(max(count-1, 0)), s.storage.getApplied())

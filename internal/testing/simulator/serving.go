@@ -81,6 +81,8 @@ type server struct {
 	term *term
 
 	isStepDue, isApplyDue bool
+	// hasComparedClocks is true once this process has got the readings of a majority of the voters.
+	hasComparedClocks bool
 	// timerDeadline is when the timer that is set calls for a step, or 0.
 	timerDeadline time.Duration
 }
@@ -123,6 +125,7 @@ func (s *server) synchronizeClock() {
 	}
 	if s.progress.IsVoter {
 		s.shardClock.Synchronize(readings, voterCount)
+		s.hasComparedClocks = s.hasComparedClocks || 2*(len(readings)+1) > voterCount
 	}
 }
 
