@@ -81,7 +81,7 @@ func (e *Elector) ConsiderCampaign(v *View) (actions Actions) {
 	}
 	if e.campaignAt = e.scheduleCampaign(v, winnableAt, successors[rank], successors[:rank]); now >= e.campaignAt {
 		if actions.Promise = e.proposeCampaign(v, rank, e.getUnfinishedRequest(v)); actions.Promise != nil && v.Leader != "" {
-			actions.report(shard.EventPrimaryLost, v.LeaderEpoch, "primary=%s suspected_by=%v", v.Leader, durability.ListIDs(ballots.ListMembers()))
+			actions.report(shard.EventPrimaryLost, v.LeaderEpoch, "primary=%s suspected_by=%v timeout=%s", v.Leader, durability.ListIDs(ballots.ListMembers()), e.detector.timeout)
 		}
 	}
 	return actions
