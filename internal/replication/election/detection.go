@@ -38,8 +38,8 @@ func (e *Elector) getLongTimeout() time.Duration {
 	return e.backoff.Scale(max(e.timeouts.FailureTimeout, 3*RoundInterval), e.timeouts.MaxSilenceTimeout)
 }
 
-// chooseTimeout returns the timeout that the leader states. A short one
-// needs frequent heartbeats, which an idle shard is spared, and gains nothing without a healthy successor.
+// chooseTimeout returns the timeout that the leader states. A short one needs frequent heartbeats, which an idle shard
+// is spared. An unhealthy successor is still faster than a failed leader, so only a leader that keeps stalling gets the long one.
 func (e *Elector) chooseTimeout(v *View, waitPercent int) time.Duration {
 	roundTrip, isMeasured := e.leader.quorum.GetRoundTrip()
 	if !isMeasured {
@@ -51,8 +51,12 @@ func (e *Elector) chooseTimeout(v *View, waitPercent int) time.Duration {
 	} else if limit := e.getLatencyLimit(v); limit > e.timeouts.ElectionTimeout {
 		timeout = max(timeout, limit)
 	}
-	if v.Now >= min(e.leader.busyUntil, e.leader.healthyFollowerUntil) {
+	lacksHealthySuccessor := v.Now >= e.leader.healthyFollowerUntil
+	if v.Now >= e.leader.busyUntil || lacksHealthySuccessor && e.health.HasFrequentStalls() {
 		return max(timeout, e.getLongTimeout())
+	}
+	if lacksHealthySuccessor {
+		return max(timeout, e.timeouts.ContendedTimeout)
 	}
 	return timeout
 }

@@ -21,6 +21,8 @@ const (
 	// Stalls that follow each other within starvationWindow add up. One counts for at most maxStarvationStep.
 	starvationWindow  = 100 * time.Millisecond
 	maxStarvationStep = 15 * time.Millisecond
+	// frequentStallShare is the share of the time from which stalls often follow each other without a heartbeat between them.
+	frequentStallShare = 0.12
 )
 
 // CandidatePenalty says why a voter would be a bad primary. Lower is better.
@@ -73,6 +75,7 @@ type Health struct {
 	syncLag, applyLag LagMeter
 	stalledShare      rate
 	starvedShare      rate
+	pausedShare       rate
 	penalizedUntil    [PenaltyUnusable + 1]time.Duration
 	healthyUntil      time.Duration
 	wasHealthy        bool
@@ -96,7 +99,11 @@ func (h *Health) Tick(elapsed, stalled time.Duration) {
 		stalled = 0 // A timer can be that late on a machine with capacity to spare.
 	}
 	h.starvedShare.add(float64(min(stalled, maxStarvationStep)), elapsed, starvationWindow)
+	h.pausedShare.add(float64(stalled), elapsed, loadWindow)
 }
+
+// HasFrequentStalls reports whether the process has lately lost frequentStallShare of its time to stalls of at least minStall.
+func (h *Health) HasFrequentStalls() bool { return h.pausedShare >= frequentStallShare }
 
 // GetStarvation returns how much of the last starvationWindow the process has lost to short stalls. Each is
 // too short for the failure detector, but together they cut the primary's capacity, and its clients queue.

@@ -19,6 +19,29 @@ func TestContendedPrimaryWithHealthySuccessorsIsReplacedAtOnce(t *testing.T) {
 	}, useOnlyVoters, useSteadyLoad)
 }
 
+// Every voter is slow about twice a second, so none counts as healthy.
+func TestFailureBesideUnhealthyVotersCostsNoLongTimeout(t *testing.T) {
+	t.Parallel()
+	const stall = 35 * time.Millisecond
+	for name, slowDown := range map[string]func(*node){
+		"disk":      func(n *node) { n.diskStalledUntil = n.now + stall },
+		"processor": func(n *node) { n.pause(stall) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				for range 8 {
+					for _, voter := range s.nodes {
+						slowDown(voter)
+						s.runFor(100 * time.Millisecond)
+					}
+				}
+				s.getPrimary().powerOffIndefinitely()
+				s.expectWriteWithin(80 * time.Millisecond)
+			}, useOnlyVoters, useSteadyLoad)
+		})
+	}
+}
+
 func TestFailureOfWinnerCostsOneMoreShortTimeout(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []shard.EventKind{shard.EventPrimaryLost, shard.EventRevoked, shard.EventFailover} {
