@@ -37,7 +37,7 @@ type Progress struct {
 	// PrimaryLost is true while Primary is unreachable from this voter or is
 	// being replaced: requests are better held than redirected to it.
 	PrimaryLost bool
-	// IsCandidate is true while this node runs for election.
+	// IsCandidate is true while this node runs to replace the primary of PrimaryEpoch.
 	IsCandidate bool
 	// Last, Synced and Commit are the ends of the log, of its durable prefix
 	// and of its prefix known to be committed. A frame proposed in an epoch is

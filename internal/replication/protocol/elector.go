@@ -133,7 +133,9 @@ func (r *Replica) annotate(progress shard.Progress, state tree.ParentState) (sha
 	} else if progress.IsVoter && (r.getOrigin() == nil || r.state.PromisedEpoch > r.leader.epoch || r.elector.IsSuspecting()) {
 		progress.PrimaryLost = true
 	}
-	progress.IsCandidate = r.elector.GetCampaign() != nil
+	// Clients would leave a later primary for a candidate that its voters ignore (F1).
+	campaign := r.elector.GetCampaign()
+	progress.IsCandidate = campaign != nil && campaign.Request.ReplacedEpoch == r.leader.epoch
 	progress.IsVoter = progress.IsVoter || r.elector.GetVote().IsPending
 	return progress, state
 }

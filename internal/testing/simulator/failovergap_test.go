@@ -89,6 +89,29 @@ func TestStalledVoterRunsOnNoOldPreVotes(t *testing.T) {
 	}, useOnlyVoters, useSteadyLoad)
 }
 
+// The candidate stops before its first request. It resumes in a later epoch than the primary that was elected meanwhile.
+func TestResumedCandidateDrawsNoClientFromLaterPrimary(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.runFor(time.Second)
+		var candidate *node
+		s.network.interceptMessage = func(from, _ *node, message protocol.Message) (isDropped bool) {
+			if candidate == nil && message.VoteRequest != nil {
+				candidate = from
+				s.schedule(0, func() { from.pause(100 * time.Millisecond) })
+			}
+			return from == candidate && message.VoteRequest != nil
+		}
+		s.primary.powerOffIndefinitely()
+		s.waitUntil("a voter runs", func() bool { return candidate != nil })
+		s.expectThroughout(500*time.Millisecond, "the candidate offers to replace only the failed primary", func() bool {
+			progress := candidate.process.progress
+			return !progress.IsCandidate || progress.PrimaryEpoch == s.epoch
+		})
+		s.expectWrites()
+	}, useOnlyVoters, useSteadyLoad)
+}
+
 // The winner stops after its first request. Another voter then runs in a lower epoch, and needs the one that has promised.
 func TestCandidateBelowPromisesOfStoppedWinnerRunsAgainAtOnce(t *testing.T) {
 	t.Parallel()
