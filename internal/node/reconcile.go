@@ -78,9 +78,11 @@ func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, 
 	}
 	var call *command.Call
 	switch {
-	case repair.Half == reconcile.HalfDebit && repair.Source <= h.spec.Shard && repair.Source >= 0:
+	case repair.HeirRange != nil:
+		call, err = command.NewHeirRepairCall(*repair.HeirRange, repair.Batch)
+	case repair.Half == reconcile.HalfDebit && repair.Source == h.spec.Shard:
 		call, err = command.NewRestoreCall(repair.ID, repair.Batch)
-	case repair.Half == reconcile.HalfCredit && repair.Destination <= h.spec.Shard && repair.Destination >= 0:
+	case repair.Half == reconcile.HalfCredit && repair.Destination == h.spec.Shard:
 		call, err = command.NewReplayCall(repair.ID, repair.Batch)
 	default:
 		err = fmt.Errorf("shard=%d does not execute half=%.16q", h.spec.Shard, repair.Half)
@@ -92,17 +94,11 @@ func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, 
 	if r == nil {
 		return result, errOpening
 	}
-	if repair.AreHeirsRepaired {
-		call.SetHeirsRepaired()
-	}
 	outcome := call.GetChannelResult()
 	for isDone := false; !isDone; isDone = !outcome.NeedsMoreSteps {
 		if err := r.executor.ExecuteCall(request.Context(), call); err != nil {
 			return result, err
 		}
-	}
-	if errors.Is(outcome.Err, command.ErrNeedsHeirs) {
-		return nodeapi.RepairResult{NeedsHeirs: true}, nil
 	}
 	if outcome.Err != nil {
 		return result, jsonhttp.Errorf(http.StatusConflict, "%v", outcome.Err)

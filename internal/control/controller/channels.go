@@ -55,6 +55,9 @@ type channelAudit struct {
 	held     channel.Held
 	// awaitsReceipt is reconcile.Cut.AwaitsReceipt.
 	awaitsReceipt bool
+	// hasHeirs says that a repair of the channel has left entries to heirs.
+	hasHeirs   bool
+	heirLosses []reconcile.HeirLoss
 }
 
 // auditChannel reads a reconcile.Cut, and the journal that its audit needs.
@@ -79,7 +82,44 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 		}
 	}
 	result.totals, result.loss, err = audit.Finish()
+	if result.hasHeirs = len(cut.HeirRanges) > 0; err == nil && result.hasHeirs {
+		result.heirLosses, err = c.listHeirLosses(ctx, id, cut)
+	}
 	return result, err
+}
+
+func (c *controller) listHeirLosses(ctx context.Context, id channel.ID, cut reconcile.Cut) ([]reconcile.HeirLoss, error) {
+	shards, err := c.fleet.readAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sources := map[int]int{}
+	for child, stored := range shards {
+		if stored.Layout.Split != nil {
+			sources[child] = stored.Layout.Split.Source
+		}
+	}
+	losses, err := reconcile.ListHeirLosses(id, cut, sources, func(heir int) (channel.State, error) { return c.readChannels(ctx, heir, id.Source) })
+	for index := range losses {
+		loss := &losses[index].Loss
+		for unread := loss.Range; !unread.IsEmpty() && err == nil; {
+			var batches []channel.Batch
+			batches, err = c.takeBatches(ctx, &unread)
+			loss.AddHalfPayments(batches)
+		}
+	}
+	return losses, err
+}
+
+// listLosses returns the channel's loss, or else those of its heirs, which follow its repair.
+func (a *channelAudit) listLosses() (losses []reconcile.Loss) {
+	if a.loss != nil {
+		return []reconcile.Loss{*a.loss}
+	}
+	for _, heirLoss := range a.heirLosses {
+		losses = append(losses, heirLoss.Loss)
+	}
+	return losses
 }
 
 // takeBatches reads the start of unread, and removes it from that range.

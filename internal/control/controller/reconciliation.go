@@ -44,17 +44,22 @@ func (t *task) reconcileShard(ctx context.Context) error {
 		report.Losses = slices.Clone(t.step.Reconciliation.Losses)
 	}
 	for _, audit := range audits {
-		if audit.loss != nil && findLoss(report.Losses, audit.loss.Destination) == nil {
-			report.Losses = append(report.Losses, adminapi.ChannelLoss{Loss: *audit.loss})
+		if losses := audit.listLosses(); len(losses) > 0 && findLoss(report.Losses, losses[0].Destination) == nil {
+			report.Losses = append(report.Losses, adminapi.ChannelLoss{Loss: losses[0]})
 		}
 	}
 	t.publishReconciliation(report)
 	t.saveProgress(ctx) // A repair removes the evidence of its loss.
 	var failures []error
+	hasRepairedHeir := false
 	for index, destination := range destinations {
 		id, audit, err := channel.ID{Source: t.step.Shard, Destination: destination}, &audits[index], errs[index]
+		if hasRepairedHeir && err == nil { // The source's credit tokens must cover that repair.
+			*audit, err = t.auditChannel(ctx, id)
+		}
 		if loss := findLoss(report.Losses, destination); err == nil && t.request.Repair && (loss != nil || audit.outbound.Stop == channel.StopFenced || audit.awaitsReceipt) {
 			err = t.repairChannel(ctx, id, audit, cmp.Or(loss, new(adminapi.ChannelLoss)))
+			hasRepairedHeir = hasRepairedHeir || audit.hasHeirs
 		}
 		if err == nil {
 			report.Add(audit.totals)
@@ -92,6 +97,9 @@ func (a *channelAudit) checkHealth() error {
 	switch stop := a.outbound.Stop; {
 	case a.loss != nil:
 		return fmt.Errorf("%d payments have lost their %s; run `cascade reconcile --repair`", a.loss.Count, a.loss.Half)
+	case len(a.heirLosses) > 0:
+		lost := a.heirLosses[0]
+		return fmt.Errorf("shard=%d lacks its %ss of the entries after number=%d, from before its split; run `cascade reconcile --repair`", lost.Heir, lost.Half, lost.After)
 	case stop == channel.StopFenced:
 		return errors.New("the destination has heard from a later epoch of the source; run `cascade reconcile --repair`")
 	case stop == channel.StopDiverged:
@@ -102,12 +110,15 @@ func (a *channelAudit) checkHealth() error {
 
 // repairChannel returns once audit shows no loss, and the source has reopened the channel and settled the entries of report.
 func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelAudit, report *adminapi.ChannelLoss) (err error) {
-	for audit.loss != nil || audit.outbound.Stop != "" || audit.awaitsReceipt || audit.outbound.Settled.Number < report.Last {
+	for len(audit.listLosses()) > 0 || audit.outbound.Stop != "" || audit.awaitsReceipt || audit.outbound.Settled.Number < report.Last {
 		switch t.setDetail(fmt.Sprintf("waiting for channel %s to reopen", id)); {
 		case audit.loss != nil:
-			err = t.applyRepairs(ctx, *audit.loss, report)
+			err = t.applyRepairs(ctx, audit.loss.GetLoser(), *audit.loss, nil, report)
+		case len(audit.heirLosses) > 0:
+			lost := audit.heirLosses[0]
+			err = t.applyRepairs(ctx, lost.Heir, lost.Loss, &lost.Required, report)
 		case audit.outbound.Stop == channel.StopFenced:
-			_, err = t.sendRepair(ctx, nodeapi.RepairRequest{ID: id, Half: reconcile.HalfCredit})
+			_, err = t.sendRepair(ctx, id.Destination, nodeapi.RepairRequest{ID: id, Half: reconcile.HalfCredit})
 		case audit.outbound.Stop == channel.StopDiverged && audit.awaitsReceipt: // The source has not seen the repair yet.
 		default:
 			err = audit.checkHealth()
@@ -123,7 +134,8 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 	return nil
 }
 
-func (t *task) applyRepairs(ctx context.Context, loss reconcile.Loss, report *adminapi.ChannelLoss) error {
+// applyRepairs sends the entries of loss to shard. heirRange is nil unless that is an heir.
+func (t *task) applyRepairs(ctx context.Context, shard int, loss reconcile.Loss, heirRange *channel.HeirRange, report *adminapi.ChannelLoss) error {
 	for unread := loss.Range; !unread.IsEmpty(); {
 		t.setDetail(fmt.Sprintf("repairing lost %ss of channel %s: %d entries remain", loss.Half, loss.ID, unread.Last-unread.After))
 		batches, err := t.takeBatches(ctx, &unread)
@@ -131,7 +143,7 @@ func (t *task) applyRepairs(ctx context.Context, loss reconcile.Loss, report *ad
 			return err
 		}
 		for _, batch := range batches {
-			result, err := t.sendRepair(ctx, nodeapi.RepairRequest{ID: loss.ID, Half: loss.Half, Batch: batch})
+			result, err := t.sendRepair(ctx, shard, nodeapi.RepairRequest{ID: loss.ID, Half: loss.Half, Batch: batch, HeirRange: heirRange})
 			if err != nil {
 				return err
 			}
@@ -142,36 +154,10 @@ func (t *task) applyRepairs(ctx context.Context, loss reconcile.Loss, report *ad
 	return nil
 }
 
-func (t *task) sendRepair(ctx context.Context, request nodeapi.RepairRequest) (nodeapi.RepairResult, error) {
-	shard := request.Source
-	if request.Half == reconcile.HalfCredit {
-		shard = request.Destination
-	}
-	var total nodeapi.RepairResult
-	send := func(shard int) error {
-		result, err := callPrimary(ctx, t.controller, shard, func(ctx context.Context, address string) (nodeapi.RepairResult, error) {
-			return t.nodes.RepairChannel(ctx, address, request)
-		})
-		total = nodeapi.RepairResult{Overdrafts: append(total.Overdrafts, result.Overdrafts...), Unrecorded: append(total.Unrecorded, result.Unrecorded...), NeedsHeirs: result.NeedsHeirs}
-		return err
-	}
-	if err := send(shard); err != nil || !total.NeedsHeirs {
-		return total, err
-	}
-	shards, err := t.fleet.readAll(ctx)
-	sources := map[int]int{}
-	for id, stored := range shards {
-		if stored.Layout.Split != nil {
-			sources[id] = stored.Layout.Split.Source
-		}
-	}
-	request.AreHeirsRepaired = true
-	for _, next := range reconcile.ListRepairOrder(shard, sources) {
-		if err == nil {
-			err = send(next)
-		}
-	}
-	return total, err
+func (t *task) sendRepair(ctx context.Context, shard int, request nodeapi.RepairRequest) (nodeapi.RepairResult, error) {
+	return callPrimary(ctx, t.controller, shard, func(ctx context.Context, address string) (nodeapi.RepairResult, error) {
+		return t.nodes.RepairChannel(ctx, address, request)
+	})
 }
 
 func describeReconciled(steps []adminapi.Step) string {

@@ -26,8 +26,8 @@ type RepairRequest struct {
 	channel.ID
 	Half  reconcile.Half `json:"lost"`
 	Batch channel.Batch  `json:"batch"`
-	// AreHeirsRepaired says that each descendant of that end's shard has executed the request.
-	AreHeirsRepaired bool `json:"heirs_repaired,omitempty"`
+	// HeirRange is set in a request to an heir of that end, and has the batch.
+	HeirRange *channel.HeirRange `json:"heir_range,omitempty"`
 }
 
 // RepairResult lists the accounts that a restored debit has left with a negative
@@ -35,8 +35,6 @@ type RepairRequest struct {
 type RepairResult struct {
 	Overdrafts []string `json:"overdrafts,omitempty"`
 	Unrecorded []string `json:"unrecorded,omitempty"`
-	// NeedsHeirs says that the request has had no effect, and needs AreHeirsRepaired.
-	NeedsHeirs bool `json:"needs_heirs,omitempty"`
 }
 
 // GetChannels returns a primary's ends of its two channels with peer.

@@ -21,11 +21,14 @@ type Cut struct {
 	Later   channel.Outbound
 	// ReplayedAt is zero unless an end has inherited channels. This channel's credit tokens then have to cover their replays too.
 	ReplayedAt gtid.GTID
+	// HeirRanges has those that the ends require of their heirs.
+	HeirRanges channel.HeirRanges
 }
 
 // NewCut takes the states of the source, the destination and again the source of the channel id.
 func NewCut(id channel.ID, states [3]channel.State) Cut {
 	cut := Cut{Earlier: states[0].FindOutbound(id), Inbound: states[1].FindInbound(id), Later: states[2].FindOutbound(id)}
+	cut.HeirRanges = append(selectHeirRanges(id, id.Source, states[2]), selectHeirRanges(id, id.Destination, states[1])...)
 	if states[1].HasInherited || states[2].HasInherited {
 		cut.ReplayedAt = states[1].ReplayedAt
 	}

@@ -73,6 +73,14 @@ type Loss struct {
 	Amount uint64 `json:"amount,string"`
 }
 
+// GetLoser returns the shard of the end that has lost the entries.
+func (l *Loss) GetLoser() int {
+	if l.Half == HalfCredit {
+		return l.Destination
+	}
+	return l.Source
+}
+
 // HalfPayment is a payment of which one half is lost.
 type HalfPayment struct {
 	Lost Half `json:"lost"`
@@ -96,4 +104,13 @@ func (l *Loss) ListHalfPayments(batch channel.Batch) (payments []HalfPayment) {
 		}
 	}
 	return payments
+}
+
+// AddHalfPayments adds those of batches, which are parts of the loss, to Count and Amount.
+func (l *Loss) AddHalfPayments(batches []channel.Batch) {
+	for _, batch := range batches {
+		for _, payment := range l.ListHalfPayments(batch) {
+			l.Count, l.Amount = l.Count+1, l.Amount+uint64(payment.Amount)
+		}
+	}
 }

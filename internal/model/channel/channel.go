@@ -48,7 +48,7 @@ const (
 	StopDiverged Stop = "diverged"
 	// StopFenced means that the destination has heard from a later epoch of the source.
 	StopFenced Stop = "fenced"
-	// StopImposedSplit means that the source is the child of an imposed fork, whose own source has yet to repair its channels. No head stores it.
+	// StopImposedSplit means that the source is the child of an imposed fork, and awaits the repair of its own source's channels. No head stores it.
 	StopImposedSplit Stop = "imposed_split"
 )
 
@@ -108,7 +108,7 @@ type Inbound struct {
 	LastTaken uint64 `json:"last_taken,omitempty"`
 	// AgreedEpoch is an epoch of the destination in which the source has held the ends to agree. It is renewed after each recovery.
 	AgreedEpoch gtid.Epoch `json:"agreed_epoch,omitempty"`
-	// IsSourceRepaired is set once the source of the destination's imposed fork has delivered with HasAgreedEverywhere.
+	// IsSourceRepaired is set once the source of the destination's imposed fork has delivered with HasAgreedEverywhere, and with no HeirRanges that are missing here.
 	IsSourceRepaired bool `json:"source_repaired,omitempty"`
 	// SourceEpoch is the highest that has delivered. Earlier ones no longer can.
 	SourceEpoch gtid.Epoch `json:"source_epoch"`
@@ -137,6 +137,8 @@ type State struct {
 	ReplayedAt gtid.GTID `json:"replayed_at,omitzero"`
 	// HasInherited says that the shard has copies of its ancestors' ends, which a split has given it.
 	HasInherited bool `json:"has_inherited,omitempty"`
+	// HeirRanges has those that the shard requires of its heirs, and those that it has applied as one.
+	HeirRanges HeirRanges `json:"heir_ranges,omitempty"`
 	// Blocked lists the first 100 blocked amounts.
 	Blocked []Blocked `json:"blocked,omitempty"`
 }

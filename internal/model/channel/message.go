@@ -3,6 +3,7 @@ package channel
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -37,6 +38,8 @@ type Delivery struct {
 	CededSlots hashslot.Ranges `cbor:",omitempty"`
 	// HasAgreedEverywhere says that the source has CededSlots, and that all its channels have agreed since its last recovery.
 	HasAgreedEverywhere bool `cbor:",omitempty"`
+	// HeirRanges is valid with it, and has those that the destination, a child of the source, must apply.
+	HeirRanges HeirRanges `cbor:",omitempty"`
 	// Previous is the position before Entries.
 	Previous Position
 	Entries  Entries
@@ -52,7 +55,9 @@ type Receipt struct {
 	Refusal string
 	// IsFenced says that the delivery was ignored, because a later epoch of the source has delivered.
 	IsFenced bool
-	Applied  Position
+	// AwaitsSource says that the destination has StopImposedSplit, which only a delivery of this channel can end.
+	AwaitsSource bool `cbor:",omitempty"`
+	Applied      Position
 	// Rejected lists the rejections after Header.Settled. RejectionHash is Inbound.Rejections.
 	Rejected      Rejections
 	RejectionHash uint64
@@ -140,6 +145,9 @@ func (b Batch) SkipTo(number uint64) Batch {
 	}
 	return b
 }
+
+// GetEnd returns the position after the entries.
+func (b Batch) GetEnd() Position { return b.SkipTo(math.MaxUint64).Previous }
 
 // CutAfter returns b without its entries after number, and the position at which it then ends.
 func (b Batch) CutAfter(number uint64) (Batch, Position) {

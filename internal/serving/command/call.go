@@ -46,9 +46,8 @@ type Call struct {
 	// hasCrossSlotLegs is set for an ATOMIC with a to_key in another slot.
 	hasCrossSlotLegs bool
 	// channelResult is set for the calls of channels. One that mayWriteAnyKey does not list its keys.
-	areHeirsRepaired bool
-	channelResult    *ChannelResult
-	mayWriteAnyKey   bool
+	channelResult  *ChannelResult
+	mayWriteAnyKey bool
 }
 
 // Name returns the name of the innermost command, in lower case.

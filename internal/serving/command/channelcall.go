@@ -25,8 +25,9 @@ type ChannelResult struct {
 	// Held is the result of a survey, and HasInherited says that entries await their takeovers.
 	Held         channel.Held
 	HasInherited bool
-	// HasAgreedEverywhere, from a survey, and CededSlots are those of the deliveries that follow Heads.
+	// HasAgreedEverywhere and HeirRanges, by destination, from a survey, and CededSlots are those of the deliveries that follow Heads.
 	HasAgreedEverywhere bool
+	HeirRanges          map[int]channel.HeirRanges
 	CededSlots          hashslot.Ranges
 	// Moves lists the entries of a settlement whose outcomes are not those of their payments.
 	Moves []Move
@@ -99,7 +100,9 @@ func NewSurveyCall() *Call {
 		result.HasInherited, result.CededSlots = len(inherited) > 0, e.primary.getSplits().cededSlots
 		if len(result.CededSlots) > 0 {
 			refusal, err := e.checkAgreement()
-			result.HasAgreedEverywhere = cmp.Or(refusal, err) == nil
+			var rangesErr error
+			result.HeirRanges, rangesErr = e.listRequiredRanges()
+			result.HasAgreedEverywhere = cmp.Or(refusal, err, rangesErr) == nil
 		}
 		result.Held, err = readHeld(e.reader, e.shard)
 		return cmp.Or(inheritedErr, err)

@@ -159,6 +159,9 @@ func ReadChannels(reader Reader, shard int) (state channel.State, err error) {
 	isInherited := func(end channel.Inbound) bool { return end.Destination != shard }
 	state.HasInherited = state.HasInherited || slices.ContainsFunc(state.Inbound, isInherited)
 	state.Inbound = slices.DeleteFunc(state.Inbound, isInherited)
+	if state.HeirRanges, err = readHeirRanges(reader); err != nil {
+		return state, err
+	}
 	if state.Held, err = readHeld(reader, shard); err == nil && state.BlockedCount > 0 {
 		state.Blocked, err = listBlocked(reader)
 	}

@@ -38,6 +38,7 @@ const (
 	prefixTaken         byte = 0x22
 	prefixVoid          byte = 0x23
 	prefixReplay        byte = 0x24
+	prefixHeirRange     byte = 0x25
 
 	prefixLedgerClock byte = 0x30
 	prefixHoldBucket  byte = 0x31

@@ -46,7 +46,8 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 				head.AgreedEpoch = e.gtid.Epoch
 			}
 		}
-		if err := e.observeSourceRepair(&head, &delivery); err != nil {
+		awaitsSource, err := e.observeSourceRepair(&head, &delivery)
+		if err != nil {
 			return err
 		}
 		if head.Applied != stored.Applied {
@@ -56,7 +57,7 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 			e.putInbound(&head)
 		}
 		result.Receipt, err = e.newReceipt(delivery.Header, &head)
-		if result.Receipt.IsFenced = isFenced; len(delivery.Entries) == 0 && err == nil {
+		if result.Receipt.IsFenced, result.Receipt.AwaitsSource = isFenced, awaitsSource; len(delivery.Entries) == 0 && err == nil {
 			result.Receipt.ReplayedAt, err = readLastReplay(e.reader)
 		}
 		return err

@@ -36,6 +36,8 @@ type execution struct {
 	savedUnflushedSize int
 	// lastBlocked is the route of the last amount that forcePayment has blocked.
 	lastBlocked paymentRoute
+	// skippedSlots has those of the payees whose balances a replay has left to another shard.
+	skippedSlots []int
 	// collector is set while an ATOMIC debits legs that it credits later.
 	collector                 *legCollector
 	entryBlock, journalBuffer []byte

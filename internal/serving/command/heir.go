@@ -12,17 +12,39 @@ import (
 )
 
 // If forced failovers take both sides of a fork back to before it, the fork is imposed there. The source's channels then lack
-// entries whose accounts its descendants, the heirs, own. Each batch of such a repair goes to the heirs first, which apply
-// what concerns their accounts. An heir pays no other shard until its source reports that all its own channels agree.
-
-// ErrNeedsHeirs is the ChannelResult.Err of a repair that must be repeated with SetHeirsRepaired, once all descendants of the shard have executed it.
-var ErrNeedsHeirs = errors.New("the batch has accounts that a split has moved")
+// entries whose accounts its descendants, the heirs, own. The source's repair skips those accounts, and each heir then applies the same
+// entries (heirrange.go). An heir pays no other shard until all channels of its source agree, and it has applied all that they require.
 
 // errMovedAccount ends a repair that needs an account of another shard. CheckSplit prevents that, unless a later forced failover reveals the loss.
 var errMovedAccount = fmt.Errorf("%w: a split has moved an account of its entries to another shard", ErrBatchMismatch)
 
-// SetHeirsRepaired makes a repair skip the accounts of the shard's descendants.
-func (c *Call) SetHeirsRepaired() { c.areHeirsRepaired = true }
+// NewHeirRepairCall returns a call that applies batch, a part of required from the destination's journal, to the accounts of an heir.
+// The batch must start required, or continue what the heir has applied of it.
+func NewHeirRepairCall(required channel.HeirRange, batch channel.Batch) (*Call, error) {
+	call := newChannelCall("cascade.inherit", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		ranges, err := readHeirRanges(e.reader)
+		missing, found := ranges.FindMissing(required)
+		if err != nil || !found {
+			return err
+		}
+		fork := e.primary.getSplits().ownership.FindAncestorFork(required.GetShard())
+		if fork == nil || fork.Child != required.Child || batch.Previous.Number > missing.After {
+			result.Err = fmt.Errorf("repair the heir shard=%d after number=%d of channel=%s: %w", e.primary.Shard, missing.After, required.ID, ErrBatchMismatch)
+			return nil
+		}
+		rest, end := batch.SkipTo(missing.After).CutAfter(required.Last)
+		e.putHeirRange(channel.HeirRange{Child: required.Child, ID: required.ID, IsCredit: required.IsCredit, After: required.After, Last: max(end.Number, missing.After)})
+		switch {
+		case !fork.IsImposed: // This log has lost nothing before its fork.
+			return nil
+		case required.IsCredit:
+			return e.inheritCredits(required.ID, rest)
+		}
+		return e.inheritDebits(required.ID, rest, result)
+	})
+	call.mayWriteAnyKey = true
+	return call, batch.Entries.Check()
+}
 
 // reportMovedAccount returns err, unless that is errMovedAccount, which becomes the result of a call without writes.
 func (e *execution) reportMovedAccount(err error, result *ChannelResult) error {
@@ -41,17 +63,7 @@ func (p *primaryState) isOfHeir(key []byte) bool {
 	})
 }
 
-// hasHeirsAccount reports whether side changes an account of an heir for some entry of batch.
-func (p *primaryState) hasHeirsAccount(batch channel.Batch, side postingSide) bool {
-	for entry := range batch.Entries.List() {
-		if key, _, _ := side.resolve(entry); p.isOfHeir(key) {
-			return true
-		}
-	}
-	return false
-}
-
-// findUnrepairedFork returns the imposed fork that has created this shard, until its source has repaired its channels.
+// findUnrepairedFork returns the imposed fork that has created this shard, until its source has repaired its channels, and this shard its part of them.
 func (e *execution) findUnrepairedFork() (*split.Fork, error) {
 	splits := e.primary.getSplits()
 	if splits.isRepaired {
@@ -67,13 +79,22 @@ func (e *execution) findUnrepairedFork() (*split.Fork, error) {
 	return nil, nil
 }
 
-// observeSourceRepair ends findUnrepairedFork if delivery, whose head is given, shows that it may.
-func (e *execution) observeSourceRepair(head *channel.Inbound, delivery *channel.Delivery) error {
+// observeSourceRepair ends findUnrepairedFork if delivery, whose head is given, shows that it may. Otherwise isAwaited says that a later one could.
+func (e *execution) observeSourceRepair(head *channel.Inbound, delivery *channel.Delivery) (isAwaited bool, err error) {
 	fork, err := e.findUnrepairedFork()
-	if fork != nil && fork.Source == delivery.Source && delivery.HasAgreedEverywhere && delivery.CededSlots.Contains(fork.Slots[0].First) {
-		head.IsSourceRepaired, err = true, cmp.Or(err, e.dropAncestorsBlocked())
+	if err != nil || fork == nil || fork.Source != delivery.Source {
+		return false, err
 	}
-	return err
+	applied, err := readHeirRanges(e.reader)
+	isMissing := func(required channel.HeirRange) bool {
+		_, found := applied.FindMissing(required)
+		return found
+	}
+	if err != nil || !delivery.HasAgreedEverywhere || !delivery.CededSlots.Contains(fork.Slots[0].First) || slices.ContainsFunc(delivery.HeirRanges, isMissing) {
+		return true, err
+	}
+	head.IsSourceRepaired = true
+	return false, e.dropAncestorsBlocked()
 }
 
 // postCredit is forcePayment for a credit or its reversal. In a repair, it holds the amount of an account that another shard owns.
@@ -84,15 +105,15 @@ func (e *execution) postCredit(route paymentRoute, entry *channel.Entry, side po
 	if !isInherited && !e.primary.isOfHeir(entry.To) {
 		return false, errMovedAccount
 	}
+	e.skippedSlots = append(e.skippedSlots, hashslot.Compute(entry.To))
 	_, _, amount := side.resolve(entry)
 	return false, e.addHeldTotal(uint64(amount))
 }
 
-// inheritCredits replays a batch of the channel id to an ancestor on this shard's copy of that end. Batches without its accounts may have been skipped.
+// inheritCredits replays a batch of the channel id to an ancestor on this shard's copy of that end.
 func (e *execution) inheritCredits(id channel.ID, batch channel.Batch) error {
-	fork, forkErr := e.findUnrepairedFork()
 	head, err := readInbound(e.reader, id)
-	if err := cmp.Or(forkErr, err); err != nil || fork == nil || e.primary.getSplits().ownership.FindAncestorFork(id.Destination) == nil {
+	if err != nil {
 		return err
 	}
 	creditedTotal := head.CreditedTotal
@@ -115,12 +136,9 @@ func (e *execution) inheritCredits(id channel.ID, batch channel.Batch) error {
 
 // inheritDebits restores this shard's debits among the credited entries of a batch of an ancestor's channel id. A takeover then completes each.
 func (e *execution) inheritDebits(id channel.ID, batch channel.Batch, result *ChannelResult) error {
-	if fork, err := e.findUnrepairedFork(); err != nil || fork == nil || e.primary.getSplits().ownership.FindAncestorFork(id.Source) == nil {
-		return err
-	}
 	route := paymentRoute{id, batch.Previous.Number}
 	for entry := range batch.Entries.List() {
-		if route.number++; entry.Kind == channel.KindPromise || batch.Rejected.FindReason(route.number) != 0 || e.primary.isForeign(entry.From) {
+		if route.number++; !isCredited(entry, batch.Rejected.FindReason(route.number)) || e.primary.isForeign(entry.From) {
 			continue
 		}
 		takeover := *entry

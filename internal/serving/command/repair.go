@@ -32,15 +32,8 @@ var ErrBatchMismatch = errors.New("the batch does not continue the channel")
 // NewReplayCall returns a call that repeats, on the destination, the outcomes of a batch of the source's
 // journal. It also lets any epoch of the source deliver again, for which batch may be empty.
 func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
-	var call *Call
-	call = newChannelCall("cascade.replay", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
-		if id.Destination != e.primary.Shard {
-			return e.inheritCredits(id, batch)
-		}
-		if !call.areHeirsRepaired && e.primary.hasHeirsAccount(batch, sideCredit) {
-			result.Err = ErrNeedsHeirs
-			return nil
-		}
+	call := newChannelCall("cascade.replay", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
+		e.skippedSlots = nil
 		head, err := readInbound(e.reader, id)
 		if err != nil {
 			return err
@@ -56,7 +49,7 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 		if err := cmp.Or(e.overruleOutcomes(&head, batch), e.applyEntries(&head, batch, replay)); err != nil {
 			return e.reportMovedAccount(err, result)
 		}
-		_, end := batch.CutAfter(head.Applied.Number)
+		applied, end := batch.CutAfter(head.Applied.Number)
 		head.Confirmed, head.ReplayEpoch = max(head.Confirmed, end.Number), e.gtid.Epoch
 		if len(batch.Entries) == 0 {
 			head.SourceEpoch = 0
@@ -64,7 +57,7 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 		e.putInbound(&head)
 		e.putElement(replayKey, appendGTID(nil, e.gtid))
 		result.Receipt, err = e.newReceipt(channel.Header{ID: id, Settled: head.Applied.Number}, &head)
-		return err
+		return cmp.Or(err, e.extendHeirRanges(id, applied, e.skippedSlots))
 	})
 	call.mayWriteAnyKey = true
 	return call, batch.Entries.Check()
@@ -159,15 +152,7 @@ func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch)
 // journal again, whatever the balances. Their next settlement refunds the rejected ones. If the source has other
 // entries under their numbers, it displaces those first, and may then report NeedsMoreSteps instead.
 func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
-	var call *Call
-	call = newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
-		if id.Source != e.primary.Shard {
-			return e.inheritDebits(id, batch, result)
-		}
-		if !call.areHeirsRepaired && e.primary.hasHeirsAccount(batch, sideDebit) {
-			result.Err = ErrNeedsHeirs
-			return nil
-		}
+	call := newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
 		head, err := e.getOutbound(id.Destination)
 		if err != nil {
 			return err
@@ -202,7 +187,7 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			}
 		}
 		result.Heads = []channel.Outbound{head.Outbound}
-		return nil
+		return e.extendHeirRanges(id, rest, listDebitedSlots(rest))
 	})
 	call.mayWriteAnyKey = true
 	return call, batch.Entries.Check()

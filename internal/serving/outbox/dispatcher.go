@@ -58,6 +58,7 @@ type Dispatcher struct {
 	// cededSlots is the largest that a call has returned.
 	cededSlots          hashslot.Ranges
 	hasAgreedEverywhere bool
+	heirRanges          map[int]channel.HeirRanges
 
 	// blockedCount is that of the last survey.
 	blockedCount int64
@@ -186,7 +187,7 @@ func (d *Dispatcher) survey() {
 		}
 		d.surveyAt, d.blockedCount = d.now+surveyInterval, result.Held.BlockedCount
 		isNews := result.HasAgreedEverywhere && !d.hasAgreedEverywhere
-		d.hasAgreedEverywhere = result.HasAgreedEverywhere
+		d.hasAgreedEverywhere, d.heirRanges = result.HasAgreedEverywhere, result.HeirRanges
 		for _, head := range result.Heads {
 			s := d.getSender(head.Destination)
 			if s.updateHead(head); isNews {

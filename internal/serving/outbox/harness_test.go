@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -251,7 +252,34 @@ func (c *cluster) repairChannel(source, destination int) (overdrafts []string) {
 			overdrafts = append(overdrafts, c.commitRepair(source, command.NewRestoreCall, id, batch).Overdrafts...)
 		}
 	}
+	c.repairHeirs(id)
 	return overdrafts
+}
+
+func (c *cluster) listHeirLosses(id channel.ID) []reconcile.HeirLoss {
+	sources := map[int]int{}
+	for child := shardCount; child < len(c.shards); child++ {
+		sources[child] = c.ownerships[child].FindFork(child).Source
+	}
+	cut := reconcile.NewCut(id, [3]channel.State{c.readChannels(id.Source), c.readChannels(id.Destination), c.readChannels(id.Source)})
+	losses, err := reconcile.ListHeirLosses(id, cut, sources, func(heir int) (channel.State, error) { return c.readChannels(heir), nil })
+	if err != nil {
+		c.Fatal(err)
+	}
+	return losses
+}
+
+// repairHeirs applies each batch twice.
+func (c *cluster) repairHeirs(id channel.ID) {
+	for _, lost := range c.listHeirLosses(id) {
+		newCall := func(_ channel.ID, batch channel.Batch) (*command.Call, error) {
+			return command.NewHeirRepairCall(lost.Required, batch)
+		}
+		for _, batch := range c.readJournal(id.Destination, id, lost.After) {
+			c.commitRepair(lost.Heir, newCall, id, batch)
+			c.commitRepair(lost.Heir, newCall, id, batch)
+		}
+	}
 }
 
 func (c *cluster) readJournal(index int, id channel.ID, after uint64) []channel.Batch {
@@ -268,13 +296,6 @@ func (c *cluster) commitRepair(index int, newCall func(channel.ID, channel.Batch
 		c.Fatal(err)
 	}
 	result := c.shards[index].commit(call)
-	if errors.Is(result.Err, command.ErrNeedsHeirs) {
-		for heir := index + 1; heir < len(c.shards); heir++ {
-			c.commitRepair(heir, newCall, id, batch)
-		}
-		call.SetHeirsRepaired()
-		result = c.shards[index].commit(call)
-	}
 	for result.NeedsMoreSteps {
 		result = c.shards[index].commit(call)
 	}

@@ -196,7 +196,7 @@ func (s *sender) send(maxCount int) {
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
 	d.options.Effects.Send(channel.Delivery{
 		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch,
-		CededSlots: d.cededSlots, HasAgreedEverywhere: d.hasAgreedEverywhere, Previous: previous, Entries: entries,
+		CededSlots: d.cededSlots, HasAgreedEverywhere: d.hasAgreedEverywhere, HeirRanges: d.heirRanges[s.id.Destination], Previous: previous, Entries: entries,
 	})
 }
 
@@ -229,6 +229,9 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	if receipt.Refusal != "" {
 		s.recordFailure()
 		return
+	}
+	if receipt.AwaitsSource {
+		s.probeAt = min(s.probeAt, now+stoppedProbeInterval)
 	}
 	count := receipt.Applied.Number - s.delivered.Number
 	isKnown := receipt.Applied.Number >= s.delivered.Number && count <= uint64(len(s.queue)) && receipt.Applied.Matches(s.getPosition(int(count)))

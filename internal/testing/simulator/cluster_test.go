@@ -74,7 +74,7 @@ func TestSplitPaymentSeeds(t *testing.T) {
 
 func TestImposedForkSeeds(t *testing.T) {
 	t.Parallel()
-	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs")
+	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs", "repeated_repair_by_heirs")
 }
 
 func TestAccountSeeds(t *testing.T) {

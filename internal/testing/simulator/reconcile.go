@@ -55,6 +55,11 @@ func (c *cluster) reconcileChannels(shouldRepair bool) (lossCount int, err error
 					auditErr = c.repairChannel(id, loss)
 				}
 			}
+			if auditErr == nil && loss == nil {
+				var heirLossCount int
+				heirLossCount, auditErr = c.reconcileHeirs(id, cut, shouldRepair)
+				lossCount += heirLossCount
+			}
 			if auditErr == nil && cut.AwaitsReceipt() {
 				auditErr = errUnanswered
 			}
@@ -90,60 +95,62 @@ func (c *cluster) auditChannel(id channel.ID) (loss *reconcile.Loss, cut reconci
 
 // repairChannel only lifts the fence if loss is nil.
 func (c *cluster) repairChannel(id channel.ID, loss *reconcile.Loss) error {
+	newCall := func(batch channel.Batch) (*command.Call, error) { return command.NewReplayCall(id, batch) }
 	if loss == nil {
 		c.statistics["lifted_fence"]++
-		return c.executeRepair(id.Destination, command.NewReplayCall, id, channel.Batch{})
+		return c.submitRepair(id.Destination, newCall, id, channel.Batch{})
 	}
 	c.statistics["repaired_lost_"+string(loss.Half)]++
-	shardIndex, newCall := id.Destination, command.NewReplayCall
 	if loss.Half == reconcile.HalfDebit {
-		shardIndex, newCall = id.Source, command.NewRestoreCall
+		newCall = func(batch channel.Batch) (*command.Call, error) { return command.NewRestoreCall(id, batch) }
 	}
-	for unread := loss.Range; !unread.IsEmpty(); {
-		batches, err := c.readJournal(unread)
-		if err == nil {
-			batches, err = unread.Take(batches)
-		}
-		for index := 0; index < len(batches) && err == nil; index++ {
-			err = c.executeRepair(shardIndex, newCall, id, batches[index])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.applyRepairs(loss.GetLoser(), newCall, loss.Range)
 }
 
-type newRepairCall func(channel.ID, channel.Batch) (*command.Call, error)
-
-func (c *cluster) executeRepair(shardIndex int, newCall newRepairCall, id channel.ID, batch channel.Batch) error {
-	err := c.submitRepair(shardIndex, newCall, id, batch, false)
-	if !errors.Is(err, command.ErrNeedsHeirs) {
-		return err
-	}
-	c.statistics["repair_by_heirs"]++
+func (c *cluster) reconcileHeirs(id channel.ID, cut reconcile.Cut, shouldRepair bool) (lossCount int, err error) {
 	sources := map[int]int{}
 	for _, sp := range c.splits {
 		if sp.getState().Fork != nil {
 			sources[sp.request.Child] = sp.request.Source
 		}
 	}
-	for _, next := range reconcile.ListRepairOrder(shardIndex, sources) {
-		if err := c.submitRepair(next, newCall, id, batch, true); err != nil {
+	losses, err := reconcile.ListHeirLosses(id, cut, sources, c.readChannels)
+	for index := 0; index < len(losses) && err == nil && shouldRepair; index++ {
+		lost := losses[index]
+		c.statistics["repair_by_heirs"]++
+		if c.shards[lost.Heir].clusterShard.hasLostRepair {
+			c.statistics["repeated_repair_by_heirs"]++
+		}
+		err = c.applyRepairs(lost.Heir, func(batch channel.Batch) (*command.Call, error) {
+			return command.NewHeirRepairCall(lost.Required, batch)
+		}, lost.Range)
+	}
+	return len(losses), err
+}
+
+type newRepairCall func(channel.Batch) (*command.Call, error)
+
+func (c *cluster) applyRepairs(shardIndex int, newCall newRepairCall, unread reconcile.Range) error {
+	for !unread.IsEmpty() {
+		batches, err := c.readJournal(unread)
+		if err == nil {
+			batches, err = unread.Take(batches)
+		}
+		for index := 0; index < len(batches) && err == nil; index++ {
+			err = c.submitRepair(shardIndex, newCall, unread.ID, batches[index])
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *cluster) submitRepair(shardIndex int, newCall newRepairCall, id channel.ID, batch channel.Batch, areHeirsRepaired bool) error {
+func (c *cluster) submitRepair(shardIndex int, newCall newRepairCall, id channel.ID, batch channel.Batch) error {
 	return c.callShard(shardIndex, func(s *server, answer func(error)) {
-		call, err := newCall(id, batch)
+		call, err := newCall(batch)
 		if err != nil {
 			panic(err)
-		}
-		if areHeirsRepaired {
-			call.SetHeirsRepaired()
 		}
 		s.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
 			s.tracef(s.id, "%s of channel=%s after number=%d: error=%v result=%+v", call.Name(), id, batch.Previous.Number, err, call.GetChannelResult())

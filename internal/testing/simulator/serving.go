@@ -40,6 +40,8 @@ type clusterShard struct {
 	forkRefusedAt time.Duration
 	// hasGapWarning is true once a recovery has warned that the other side of a split may keep more transactions.
 	hasGapWarning bool
+	// hasLostRepair is true once loseRepair has forced a failover of the shard.
+	hasLostRepair bool
 	// frames holds each frame that a primary has built, and databases the contents of storage after each.
 	frames    map[gtid.Position]builtFrame
 	databases map[gtid.Position]*database

@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/shard"
 )
 
 // RunSplitPayments is RunSplits with the payments and checks of RunCluster. A burst of requests meets each fork.
@@ -96,6 +97,45 @@ func (sp *splitter) loseFork() {
 			sp.runFor(time.Second)
 		}
 	}
+	if sp.needsSurvivors && sp.drawChance(0.5) {
+		sp.loseRepair(drawElement(sp.random, sides[1:], sides[1:], sides[:1], sides))
+	}
+}
+
+// loseRepair repairs the channels while the readers of each of sides are cut off from its voters, and then forces failovers to those readers.
+func (sp *splitter) loseRepair(sides []*simulation) {
+	const duration = 15 * time.Second
+	isHealthy := func(s *simulation) bool {
+		view := s.observeOwnShard()
+		return view.IsWritable() && !slices.ContainsFunc(s.nodes, func(n *node) bool { return view.Health[n.id].Status.History.Last().Epoch < view.Record.Epoch })
+	}
+	if !sp.runUntil(duration, func() bool { return isHealthy(sp.source) && isHealthy(sp.child) }) {
+		return
+	}
+	sp.tracef("FAULT", "lose_repair split=%s side_count=%d", sp.request.ID, len(sides))
+	var voters []*node
+	for _, s := range sides {
+		isVoter := func(n *node) bool { return s.controller.layout.Nodes[n.id].Role == shard.RoleVoter }
+		for _, voter := range slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !isVoter(n) }) {
+			voters = append(voters, voter)
+			for _, reader := range slices.DeleteFunc(slices.Clone(s.nodes), isVoter) {
+				s.network.cutBothWays(voter.index, reader.index, duration)
+			}
+		}
+	}
+	for range 2 {
+		_, _ = sp.reconcileChannels(true) // reconcileAfterFaults meets a lasting error again.
+		sp.runFor(time.Second)
+	}
+	for _, voter := range voters {
+		voter.losePower(8 * time.Second)
+	}
+	sp.runFor(2500 * time.Millisecond)
+	for _, s := range sides {
+		s.controller.submitRecovery(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true})
+		s.clusterShard.hasLostRepair = true
+	}
+	sp.runFor(3 * time.Second)
 }
 
 // hasSlots is false for the child of a split that has not forked.
