@@ -88,6 +88,8 @@ type Request struct {
 	AcceptUnshared int `json:"accept_unshared,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+	// AllowUnshared lets a recovery leave the sides of a split with different transactions from before its fork.
+	AllowUnshared bool `json:"allow_unshared,omitempty"`
 	// ConfirmStopped lists the nodes, hosts, zones and regions that the operator has stopped, and keeps stopped.
 	ConfirmStopped []string `json:"confirm_stopped,omitempty"`
 }
@@ -221,4 +223,8 @@ type SharedFrames struct {
 	Shard int       `json:"shard,omitempty"`
 	// KeepsSource is true for a child that may still exchange such frames with its source.
 	KeepsSource bool `json:"keeps_source,omitempty"`
+	// Group lists, in ascending order, the shards whose records are stored in one transaction. It has the recovered shard.
+	Group []int `json:"group,omitempty"`
+	// Warnings has the refusals that Request.AllowUnshared or a dry run has overridden.
+	Warnings []string `json:"-"`
 }

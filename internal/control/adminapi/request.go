@@ -59,9 +59,9 @@ var kindSpecs = map[Kind]kindSpec{
 	KindPause:          {[]string{"shard"}, nil, shortTimeout},
 	KindResume:         {[]string{"shard"}, nil, shortTimeout},
 	KindVerify:         {nil, []string{"shard"}, longTimeout},
-	KindRecoverStore:   {nil, []string{"shard", "region", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
-	KindFailoverRegion: {[]string{"region"}, []string{"accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
-	KindForceFailover:  {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindRecoverStore:   {nil, []string{"shard", "region", "accept_data_loss", "confirm_stopped", "allow_unshared", "rule"}, fleetTimeout},
+	KindFailoverRegion: {[]string{"region"}, []string{"accept_data_loss", "confirm_stopped", "allow_unshared", "rule"}, fleetTimeout},
+	KindForceFailover:  {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "allow_unshared", "rule"}, fleetTimeout},
 	KindSplitShard:     {nil, []string{"shard", "slots"}, maxTimeout},
 	KindReconcile:      {nil, []string{"repair", "accept_unshared"}, fleetTimeout},
 }
@@ -89,6 +89,7 @@ func (r Request) listFields() []field {
 		{"accept_unshared", r.AcceptUnshared != 0, func() any { return r.AcceptUnshared }},
 		{"max_region_lag", r.MaxRegionLag != "", func() any { return r.MaxRegionLag }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
+		{"allow_unshared", r.AllowUnshared, func() any { return true }},
 		{"confirm_stopped", len(r.ConfirmStopped) > 0, func() any { return strings.Join(r.ConfirmStopped, ",") }},
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
@@ -86,6 +85,9 @@ func buildRebuild(step *adminapi.Step, shard planner.Shard, primary string) (pla
 func (c *controller) buildRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) (planner.RecoveryPlan, error) {
 	// Marks only sharpen the report, so a failed read is no reason to stop.
 	marks, _ := c.store.ReadMarks(ctx, shard.ID)
+	if request.Shard != nil && *request.Shard != shard.ID {
+		request = planner.GetPartnerRequest(request)
+	}
 	plan, err := planner.PlanRecovery(request, shard, marks)
 	if err == nil {
 		step.Recovery, step.Changes, step.Successor = &plan.Report, planner.DescribeRecovery(shard, plan), plan.Target
@@ -164,6 +166,8 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if hasRecordOf(shard, storeID) {
 		return t.awaitFailover(ctx, shard), nil
 	}
+	var ready *fencedShard
+	defer func() { t.fenced.set(t.step.Shard, ready) }()
 	pendingProbe, probeErr := t.probeHiddenPrimaries(ctx, shard)
 	shard, err := t.observeShard(ctx) // The probes can take seconds.
 	if err != nil || hasRecordOf(shard, storeID) {
@@ -192,13 +196,13 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if pending != "" {
 		return pending + "; " + fencedNotice, nil
 	}
-	if err := t.settleSplits(ctx, fenced); err != nil {
+	ready = &fencedShard{fenced, plan, t.step.Forks}
+	t.fenced.set(shard.ID, ready)
+	t.publish()
+	if err := t.storeGroup(ctx, storeID); err != nil {
 		return planner.DescribeRetry(err) + "; " + fencedNotice, nil
 	}
-	plan.KeepForks(shard.ID, t.step.Forks, t.step.SharedFrames)
-	plan.Record.Epoch += gtid.DrawOriginOffset()
-	plan.Record.PrimaryEpoch = plan.Record.Epoch
-	return t.storePlan(ctx, plan, storeID), nil
+	return storedRecordDetail, nil
 }
 
 // checkNotRepeated refuses a recovery that may come from a restored copy of the store.

@@ -63,6 +63,8 @@ type execution struct {
 	// stepSlots is held by each step that counts towards maxConcurrentSteps.
 	stepSlots *semaphore.Weighted
 
+	fenced fencedShards
+
 	mutex sync.Mutex
 	steps []adminapi.Step
 	// isChanged is true if steps may differ from the stored ones.

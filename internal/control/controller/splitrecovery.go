@@ -1,37 +1,62 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
-	"example.com/cascade/internal/model/gtid"
 )
 
-// planRecoveries fills in the steps of a recovery, after the splits of the whole fleet have shown which shards have slots.
-func (c *controller) planRecoveries(ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard) error {
+// observeForks returns the view of the whole fleet, with shards in place of their last polls.
+func (c *controller) observeForks(ctx context.Context, shards []planner.Shard) planner.ForkView {
 	every := slices.DeleteFunc(c.observer.observe(ctx, c.fleet.getEvery(), monitorInterval), func(other planner.Shard) bool {
 		return slices.ContainsFunc(shards, func(shard planner.Shard) bool { return shard.ID == other.ID })
 	})
-	view := planner.NewForkView(append(every, shards...), c.Cluster.ShardCount)
+	return planner.NewForkView(append(every, shards...), c.Cluster.ShardCount)
+}
+
+// listRequestedIDs omits the shards that are only there as partners of the one that request names.
+func listRequestedIDs(request adminapi.Request, shards []planner.Shard) (ids []int) {
+	for _, shard := range shards {
+		if request.Shard == nil || *request.Shard == shard.ID {
+			ids = append(ids, shard.ID)
+		}
+	}
+	return ids
+}
+
+// planRecoveries fills in the steps of a recovery, after the splits of the whole fleet have shown which shards have slots.
+func (c *controller) planRecoveries(ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard) error {
+	view, requestedIDs := c.observeForks(ctx, shards), listRequestedIDs(request, shards)
+	sources, partnerIDs := view.ChooseRecoverySources(request, requestedIDs)
+	maps.DeleteFunc(sources, func(id int, _ string) bool {
+		return !slices.ContainsFunc(shards, func(shard planner.Shard) bool { return shard.ID == id })
+	})
+	frames, sharedErr := view.PlanSharedFrames(request, sources)
+	if sharedErr != nil {
+		return sharedErr
+	}
 	return c.planEachStep(ctx, request, steps, shards, func(_ *controller, ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
-		if view.LacksSlots(shard.ID, request) {
+		switch {
+		case slices.Contains(partnerIDs, shard.ID):
+			request = planner.GetPartnerRequest(request)
+		case !slices.Contains(requestedIDs, shard.ID): // It has ceased to be a partner.
+			step.State = adminapi.StateSucceeded
+			return nil
+		case view.LacksSlots(shard.ID, request):
 			return planWithdrawal(request, step, shard)
 		}
-		step.Forks = view.ListForksOf(shard.ID)
+		step.Forks, step.SharedFrames = view.ListForksOf(shard.ID), frames[shard.ID]
 		if err := c.planRecovery(ctx, request, step, shard); err != nil || step.Recovery == nil {
 			return err
 		}
 		lines, err := view.DescribeSplitsOf(shard, request)
-		step.SharedFrames = view.PlanSharedFrames(shard.ID, step.Recovery.History)
-		warnings, sharedErr := view.CheckSharedFrames(shard.ID, gtid.Max(step.Recovery.History.Last(), step.SharedFrames.End), request)
-		step.Changes = slices.Concat(step.Changes, lines, planner.DescribeSharedFrames(step.SharedFrames), warnings)
-		return cmp.Or(err, sharedErr)
+		step.Changes = slices.Concat(step.Changes, lines, planner.DescribeSharedFrames(step.SharedFrames))
+		return err
 	})
 }
 
@@ -57,38 +82,6 @@ func (t *task) withdrawChild(ctx context.Context, child planner.Shard, storeID s
 		return "", fmt.Errorf("%w: the shard's nodes now show a fork; repeat the command", planner.ErrSuperseded)
 	}
 	return t.storePlan(ctx, planner.PlanWithdrawal(child), storeID), nil
-}
-
-// settleSplits ends the changes to the splits of source, and completes the step's forks. It must precede the record of a forced failover.
-func (t *task) settleSplits(ctx context.Context, source planner.Shard) error {
-	every, err := t.fleet.readEvery(ctx)
-	if err != nil {
-		return err
-	}
-	related := []planner.Shard{source}
-	for id, stored := range every {
-		if state := stored.Layout.Split; state != nil && state.Source == source.ID && !state.IsCanceled() {
-			related = append(related, t.observer.observe(ctx, fleet{id: stored}, maxHealthAge)[0])
-		}
-	}
-	forks := planner.MergeForks(planner.NewForkView(related, t.Cluster.ShardCount).ListForksOf(source.ID), t.step.Forks)
-	for _, child := range related[1:] {
-		action := planner.SettleSplit(source, child, planner.FindFork(forks, child.ID))
-		if action.Layout == nil {
-			action = planner.ReopenSplit(source, child, t.step.SharedFrames)
-		}
-		if action.Layout == nil || !child.IsStoreCurrent() {
-			continue
-		}
-		if err := t.storeSplit(ctx, child, action, metadata.Document{}); err != nil {
-			return err
-		}
-		if fork := action.Layout.Split.Fork; fork != nil && planner.FindFork(forks, child.ID) == nil {
-			forks = append(forks, *fork)
-		}
-	}
-	t.step.Forks = forks
-	return nil
 }
 
 // checkNotChild refuses to bootstrap a shard that only a split may create.

@@ -98,6 +98,16 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	if err != nil {
 		return nil, err
 	}
+	shards := c.observeForRequest(ctx, request, stored, ids)
+	if isRecovery(request) && request.Shard != nil {
+		if _, partnerIDs := c.observeForks(ctx, shards).ChooseRecoverySources(request, ids); len(partnerIDs) > 0 {
+			shards = c.observeForRequest(ctx, request, stored, append(ids, partnerIDs...))
+		}
+	}
+	return shards, nil
+}
+
+func (c *controller) observeForRequest(ctx context.Context, request adminapi.Request, stored fleet, ids []int) []planner.Shard {
 	if getProcedure(request).pollsUnreachable {
 		c.observer.pollUnreachable(ctx, selectShards(stored, ids...))
 	}
@@ -105,7 +115,7 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	if isRecovery(request) {
 		shards = c.observeConfiguredNodes(ctx, phasePlanning, shards...)
 	}
-	return shards, nil
+	return shards
 }
 
 // planSteps returns the steps of request, or the reason for refusing it. With

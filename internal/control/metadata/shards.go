@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -100,7 +102,7 @@ func (s *Store) swapLayout(ctx context.Context, shard int, layout topology.Layou
 // buildLayoutSwap returns the transaction that stores layout, with its encoding as value, and applies writes.
 func (s *Store) buildLayoutSwap(shard int, layout topology.Layout, writes ...clientv3.Op) (swap transaction, value string, err error) {
 	signatures, err := s.buildSignatures(shard, layout, nil)
-	value, writes = encode(layout), append(append(writes, signatures...), s.buildNodesRoute(shard, layout))
+	value, writes = encode(layout), append(slices.Concat(writes, signatures, s.buildShardLimit(shard, layout)), s.buildNodesRoute(shard, layout))
 	return buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, writes...), value, err
 }
 
@@ -157,12 +159,30 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 // primary, its voters must have adopted record.StoreID first (S3), unless
 // record has their origin (S7).
 func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout topology.Layout) error {
-	swap, value, err := s.buildShardSwap(shard, record, layout)
+	return s.ReplaceShards(ctx, map[int]topology.Shard{shard: {Record: record, Layout: layout}})
+}
+
+// ReplaceShards is ReplaceShard for all of shards, or for none.
+func (s *Store) ReplaceShards(ctx context.Context, shards map[int]topology.Shard) error {
+	ids := slices.Sorted(maps.Keys(shards))
+	var conditions []clientv3.Cmp
+	var writes []clientv3.Op
+	last := ids[len(ids)-1]
+	for _, id := range ids[:len(ids)-1] {
+		swap, _, err := s.buildShardSwap(id, shards[id].Record, shards[id].Layout)
+		if err != nil {
+			return fmt.Errorf("replace shard=%d: %w", id, err)
+		}
+		conditions, writes = append(conditions, swap.conditions...), append(writes, clientv3.OpTxn(nil, swap.onSuccess, nil))
+	}
+	// A transaction writes a key only once, and a child has a higher number than its source.
+	swap, value, err := s.buildShardSwap(last, shards[last].Record, shards[last].Layout, append(writes, s.buildShardLimit(last, shards[last].Layout)...)...)
 	if err == nil {
+		swap.conditions = append(swap.conditions, conditions...)
 		_, err = s.commitSwap(ctx, swap, value)
 	}
 	if err != nil {
-		return fmt.Errorf("replace shard=%d: %w", shard, err)
+		return fmt.Errorf("replace shards=%v: %w", ids, err)
 	}
 	return nil
 }

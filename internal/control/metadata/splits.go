@@ -16,22 +16,26 @@ const shardLimitKey = controlPrefix + "shard_limit"
 // formatShardLimit pads the number, because the store compares values as text.
 func formatShardLimit(limit int) string { return fmt.Sprintf("%05d", limit) }
 
-// buildSplitWrites returns the writes that accompany the layout of a child shard, or none for any other.
-func (s *Store) buildSplitWrites(shard int, layout topology.Layout) (writes []clientv3.Op) {
+// buildShardLimit returns the write that makes the limit cover a child shard, or none for any other.
+func (s *Store) buildShardLimit(shard int, layout topology.Layout) []clientv3.Op {
 	if layout.Split == nil {
 		return nil
 	}
 	isCovered := clientv3.Compare(clientv3.Value(s.prefix+shardLimitKey), ">", formatShardLimit(shard))
-	writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{isCovered}, nil, []clientv3.Op{clientv3.OpPut(s.prefix+shardLimitKey, formatShardLimit(shard+1))}))
-	if fork := layout.Split.Fork; fork != nil {
-		writes = append(writes, putIfChanged(s.formatKey(routesPrefix, shard, slotsName), encode(fork.Slots)))
+	return []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{isCovered}, nil, []clientv3.Op{clientv3.OpPut(s.prefix+shardLimitKey, formatShardLimit(shard+1))})}
+}
+
+// buildSplitWrites returns the writes that accompany the layout of a child shard, or none for any other.
+func (s *Store) buildSplitWrites(shard int, layout topology.Layout) []clientv3.Op {
+	if layout.Split == nil || layout.Split.Fork == nil {
+		return nil
 	}
-	return writes
+	return []clientv3.Op{putIfChanged(s.formatKey(routesPrefix, shard, slotsName), encode(layout.Split.Fork.Slots))}
 }
 
 // CreateChild is ReplaceShard for the child of a new split. It also rewrites guard, as SwapLayoutAndGuard does.
 func (s *Store) CreateChild(ctx context.Context, shard int, child topology.Shard, guard Document) error {
-	swap, value, err := s.buildShardSwap(shard, child.Record, child.Layout, clientv3.OpPut(s.formatDocumentKey(guard.Key), "claimed"))
+	swap, value, err := s.buildShardSwap(shard, child.Record, child.Layout, append(s.buildShardLimit(shard, child.Layout), clientv3.OpPut(s.formatDocumentKey(guard.Key), "claimed"))...)
 	if err == nil {
 		swap.conditions = append(swap.conditions, clientv3.Compare(clientv3.ModRevision(s.formatDocumentKey(guard.Key)), "=", guard.Revision))
 		_, err = s.commitSwap(ctx, swap, value)

@@ -120,9 +120,14 @@ var operations = map[adminapi.Kind]Operation{
 }
 
 var recoveryOperation = Operation{
-	Procedure:   ProcedureRecovery,
-	buildStages: func(in stageInput) []Stage { return buildRecoveryStages(in.To, in.getCost) },
-	addIntents:  func(request adminapi.Request, i *intents) { i.setOnShard("store", request.ID) },
+	Procedure: ProcedureRecovery,
+	buildStages: func(in stageInput) []Stage {
+		if in.Shard != nil && *in.Shard != in.step.Shard { // It is a partner of the requested shard.
+			return nil
+		}
+		return buildRecoveryStages(in.To, in.getCost)
+	},
+	addIntents: func(request adminapi.Request, i *intents) { i.setOnShard("store", request.ID) },
 }
 
 var additionOperation = Operation{buildStages: func(in stageInput) []Stage { return []Stage{buildAddition(in.ListMembers())} }}

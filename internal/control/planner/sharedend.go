@@ -1,74 +1,241 @@
 package planner
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
 // This file makes both sides of a split keep the same frames from before its fork (H8). One such frame
 // may hold a payment from a slot that has moved to one that has not, of which each side then owns a half.
+//
+// A side is settled if a log of its present history has the fork, so that none of its voters can return with another end.
+// A forced failover of a side that is not must reach the end of the other, or replace the voters of both in one transaction.
 
-// PlanSharedFrames returns what a forced failover of shardID, which continues the log chosen, takes from the other sides of its splits.
-func (v ForkView) PlanSharedFrames(shardID int, chosen gtid.Set) (plan adminapi.SharedFrames) {
-	for _, request := range v.listRequestedSplits() {
-		if request.Source != shardID && request.Child != shardID {
-			continue
-		}
-		otherID := request.Source + request.Child - shardID
-		hasFork := false
-		logs, _ := v.findShard(otherID).listReachableLogs()
-		for _, status := range logs {
-			last := chosen.Last()
-			end := findSharedEnd(request, status)
-			if last.Compare(end) < 0 && plan.End.Compare(end) < 0 && status.History.MayContain(last) && status.LogBase <= last.Sequence {
-				plan.End, plan.Shard = end, otherID
-			}
-			hasFork = hasFork || status.Ownership.FindFork(request.Child) != nil
-		}
-		plan.KeepsSource = plan.KeepsSource || request.Child == shardID && (!hasFork || plan.End.Sequence > 0)
+// ErrUnsharedEnds reports a recovery that could leave the sides of a split with different transactions from before its fork.
+var ErrUnsharedEnds = errors.New("--allow-unshared continues all the same, and a payment in those transactions may then keep one half")
+
+// RecoverySources holds, for each shard that a request recovers by force, the node whose log it continues.
+type RecoverySources map[int]string
+
+// GetPartnerRequest returns request as it applies to a shard that it does not name.
+func GetPartnerRequest(request adminapi.Request) adminapi.Request {
+	if request.To = ""; request.Kind == adminapi.KindRecoverStore {
+		request.Kind = adminapi.KindForceFailover
 	}
-	return plan
+	return request
 }
 
-// CheckSharedFrames refuses a forced failover of shardID whose history ends at last, with the result of PlanSharedFrames, if that precedes
-// a fork and voters of the other side may come back with more. It returns a warning for each other side that may keep more all the same.
-func (v ForkView) CheckSharedFrames(shardID int, last gtid.GTID, request adminapi.Request) (warnings []string, err error) {
-	for _, requested := range v.listRequestedSplits() {
-		fork := FindFork(v.forks, requested.Child)
-		hasFork := last.Epoch.Generation() >= requested.ChildEpoch.Generation() || fork != nil && fork.Last.Sequence > 0 && last.Compare(fork.Last) >= 0
-		if hasFork || requested.Source != shardID && requested.Child != shardID {
-			continue
-		}
-		other := v.findShard(requested.Source + requested.Child - shardID)
-		if unconfirmed := other.listUnconfirmedVoters(request.ConfirmStopped); len(unconfirmed) > 0 && !request.DryRun {
-			return nil, fmt.Errorf("no reachable node has all the transactions that this shard shares with shard=%d from before their split; start its voters=%v, "+
-				"or if they are lost too, add their zones or region to --confirm-stopped", other.ID, listIDs(unconfirmed))
-		}
-		logs, replacedLogs := other.listReachableLogs()
-		hasMoreFrames := func(status shard.Status) bool { return last.Compare(findSharedEnd(requested, status)) < 0 }
-		if slices.ContainsFunc(logs, func(status shard.Status) bool { return status.Detail == nodeapi.OpeningDetail }) {
-			return nil, fmt.Errorf("a node of shard=%d, which shares transactions with this shard, is still opening its log; repeat the command", other.ID)
-		}
-		switch {
-		case slices.ContainsFunc(logs, hasMoreFrames):
-			warnings = append(warnings, fmt.Sprintf("warning: shard %d keeps transactions from before the split that this shard cannot take from its logs; "+
-				"a payment between the two shards in those transactions keeps only one half", other.ID))
-		case len(other.listUnconfirmedVoters(nil)) > 0:
-			warnings = append(warnings, fmt.Sprintf("warning: the lost voters of shard %d may have more transactions from before the split; "+
-				"force a failover of that shard too before any of them starts", other.ID))
-		case slices.ContainsFunc(replacedLogs, hasMoreFrames):
-			warnings = append(warnings, fmt.Sprintf("warning: replaced nodes of shard %d have more transactions from before the split; if another forced failover "+
-				"continues their log, a payment between the two shards in those transactions keeps only one half", other.ID))
+// ChooseRecoverySources returns those of the shards of requestedIDs that request recovers by force, and of the partners that must be recovered with them.
+func (v ForkView) ChooseRecoverySources(request adminapi.Request, requestedIDs []int) (sources RecoverySources, partnerIDs []int) {
+	sources = RecoverySources{}
+	for _, id := range requestedIDs {
+		if s := v.findShard(id); !v.LacksSlots(id, request) && (request.Kind != adminapi.KindRecoverStore || NeedsRecovery(s)) {
+			if source, err := s.previewRecovery(request); err == nil {
+				sources[id] = source
+			}
 		}
 	}
-	return warnings, nil
+	for count := -1; count < len(sources); {
+		count = len(sources)
+		for _, pair := range v.listUnsettledPairs(sources) {
+			if _, isForced := sources[pair.otherID]; isForced || !v.needsPartner(pair, sources) {
+				continue
+			}
+			if source, err := v.findShard(pair.otherID).previewRecovery(GetPartnerRequest(request)); err == nil {
+				sources[pair.otherID], partnerIDs = source, append(partnerIDs, pair.otherID)
+			}
+		}
+	}
+	return sources, partnerIDs
+}
+
+func (s Shard) previewRecovery(request adminapi.Request) (source string, err error) {
+	if primary, isElected := s.FindElectedPrimary(); isElected {
+		return "", fmt.Errorf("primary=%s is working", primary)
+	}
+	plan, err := PlanRecovery(request, s, nil)
+	return plan.Report.Source, cmp.Or(s.CheckNoHiddenPrimary(), err)
+}
+
+// PlanSharedFrames returns, for each shard of sources, what it takes from the other sides of its splits. The error says why the sides of
+// one could still differ. With request.AllowUnshared, or in a dry run, that is a warning instead.
+func (v ForkView) PlanSharedFrames(request adminapi.Request, sources RecoverySources) (map[int]adminapi.SharedFrames, error) {
+	frames, logs := map[int]adminapi.SharedFrames{}, map[int]sideLog{}
+	for id, source := range sources {
+		frames[id], logs[id] = adminapi.SharedFrames{Group: []int{id}}, v.findShard(id).getSideLog(source)
+	}
+	pairs := v.listUnsettledPairs(sources)
+	for isChanged := true; isChanged; { // A shard passes on what it takes.
+		isChanged = false
+		for _, pair := range pairs {
+			own, start := logs[pair.ownID], v.findShard(pair.ownID).getSideLog(sources[pair.ownID]).history.Last()
+			other, isKnown := v.findOtherLog(pair, logs)
+			if end, _ := other.findEnd(pair.Split); isKnown && own.mayExtend(pair.Split, other, end) && other.base <= start.Sequence {
+				planned := frames[pair.ownID]
+				planned.End, planned.Shard = end, pair.otherID
+				frames[pair.ownID], logs[pair.ownID], isChanged = planned, own.extend(other, end), true
+			}
+		}
+	}
+	var refusals []error
+	for _, pair := range pairs {
+		planned := frames[pair.ownID]
+		switch err := v.compareEnds(request, pair, sources, logs); {
+		case err != nil && (request.AllowUnshared || request.DryRun):
+			planned.Warnings = append(planned.Warnings, "warning: "+err.Error())
+		case err != nil:
+			refusals = append(refusals, err)
+		}
+		frames[pair.ownID] = planned
+		if _, isForced := sources[pair.otherID]; isForced && v.needsPartner(pair, sources) {
+			joinGroups(frames, pair.ownID, pair.otherID)
+		}
+	}
+	for _, requested := range v.listRequestedSplits() {
+		if planned, isForced := frames[requested.Child]; isForced {
+			_, isSettled := v.findSettledLog(requested, requested.Source, sources)
+			planned.KeepsSource = !isSettled || planned.End.Sequence > 0
+			frames[requested.Child] = planned
+		}
+	}
+	if len(refusals) > 0 {
+		return frames, JoinErrors(refusals)
+	}
+	return frames, nil
+}
+
+func joinGroups(frames map[int]adminapi.SharedFrames, firstID, secondID int) {
+	group := slices.Compact(slices.Sorted(slices.Values(slices.Concat(frames[firstID].Group, frames[secondID].Group))))
+	for _, id := range group {
+		planned := frames[id]
+		planned.Group = group
+		frames[id] = planned
+	}
+}
+
+// compareEnds returns an error unless both sides of pair will have the same frames before its fork. logs has those of sources, with the frames that they take.
+func (v ForkView) compareEnds(request adminapi.Request, pair splitPair, sources RecoverySources, logs map[int]sideLog) error {
+	other, isKnown := v.findOtherLog(pair, logs)
+	ownEnd, _ := logs[pair.ownID].findEnd(pair.Split)
+	switch otherEnd, _ := other.findEnd(pair.Split); {
+	case isKnown && ownEnd != otherEnd:
+		return fmt.Errorf("the transactions from before their split would end at gtid=%s in shard=%d and at gtid=%s in shard=%d, and no reachable log continues one to the other; "+
+			"start more nodes of both, or stop node=%s if a later primary has discarded the end of its log; %w", ownEnd, pair.ownID, otherEnd, pair.otherID, sources[pair.ownID], ErrUnsharedEnds)
+	case !isKnown && v.needsPartner(pair, sources):
+		_, err := v.findShard(pair.otherID).previewRecovery(GetPartnerRequest(request))
+		return fmt.Errorf("shard=%d may keep other transactions from before its split than shard=%d; start a node that has the split, or let this command recover that shard too (%v); %w",
+			pair.otherID, pair.ownID, cmp.Or(err, errors.New("repeat the command")), ErrUnsharedEnds)
+	}
+	return nil
+}
+
+// splitPair is a split whose side ownID is recovered by force.
+type splitPair struct {
+	split.Split
+	ownID, otherID int
+}
+
+// listUnsettledPairs returns those whose own side continues a log that is not settled. Any other keeps the end that it has.
+func (v ForkView) listUnsettledPairs(sources RecoverySources) (pairs []splitPair) {
+	for _, id := range slices.Sorted(maps.Keys(sources)) {
+		for _, requested := range v.listRequestedSplits() {
+			if requested.Source != id && requested.Child != id {
+				continue
+			}
+			if _, isSettled := v.findSettledLog(requested, id, sources); !isSettled {
+				pairs = append(pairs, splitPair{requested, id, requested.Source + requested.Child - id})
+			}
+		}
+	}
+	return pairs
+}
+
+// needsPartner reports whether voters of the other side could return with another end. They cannot if the own
+// log has the committed fork, and no recovery can have taken the other side back.
+func (v ForkView) needsPartner(pair splitPair, sources RecoverySources) bool {
+	if _, isSettled := v.findSettledLog(pair.Split, pair.otherID, sources); isSettled {
+		return false
+	}
+	_, isForced := sources[pair.otherID]
+	other, own := v.findShard(pair.otherID), FindFork(v.findShard(pair.ownID).getSideLog(sources[pair.ownID]).forks, pair.Child)
+	isOriginal := other.IsStoreCurrent() && (other.Record.Epoch.IsForked() && pair.otherID == pair.Child || other.Record.Epoch.Generation() < pair.ChildEpoch.Generation())
+	return isForced || !isOriginal || own == nil || own.IsImposed || !v.isCommitted(*own)
+}
+
+// findOtherLog returns the log that the other side of pair continues, if that is known. logs is that of compareEnds.
+func (v ForkView) findOtherLog(pair splitPair, logs map[int]sideLog) (log sideLog, isKnown bool) {
+	if log, isForced := logs[pair.otherID]; isForced {
+		return log, true
+	}
+	return v.findSettledLog(pair.Split, pair.otherID, nil)
+}
+
+// findSettledLog returns the longest reachable log of the present history of shardID that has the fork of request. For a shard of sources, only that node's counts.
+func (v ForkView) findSettledLog(request split.Split, shardID int, sources RecoverySources) (settled sideLog, found bool) {
+	s := v.findShard(shardID)
+	for _, node := range s.Layout.ListNodes() {
+		if source, isForced := sources[shardID]; isForced && node.ID != source || !isForced && !s.hasUsableLog(node.ID) {
+			continue
+		}
+		log := s.getSideLog(node.ID)
+		fork := FindFork(log.forks, request.Child)
+		isReplaced := !s.Record.Epoch.IsForked() && log.history.Last().Epoch.Generation() < s.Record.Epoch.Generation()
+		if fork != nil && !isReplaced && (fork.IsImposed || v.isCommitted(*fork)) && (!found || log.base < settled.base) {
+			settled, found = log, true
+		}
+	}
+	return settled, found
+}
+
+// isCommitted is false for the fork of a deposed primary, in whose place a later one may have written other frames.
+func (v ForkView) isCommitted(fork split.Fork) bool {
+	committed := FindFork(v.committedForks, fork.Child)
+	return committed != nil && !committed.IsImposed && committed.Last == fork.Last
+}
+
+// sideLog is the log of a node of either side.
+type sideLog struct {
+	history gtid.Set
+	// base is the sequence before its first frame, and forks has those that its frames list.
+	base  gtid.Sequence
+	forks []split.Fork
+}
+
+func (s Shard) getSideLog(id string) sideLog {
+	status := s.Health[id].Status
+	// The status of a node that awaits its recovery's first frame already has the forks that this will impose.
+	return sideLog{base: status.LogBase}.extend(sideLog{history: status.History, forks: status.Ownership.ListForks()}, status.History.Last())
+}
+
+// findEnd returns the last frame that may precede the fork of request.
+func (l sideLog) findEnd(request split.Split) (end gtid.GTID, hasFork bool) {
+	if fork := FindFork(l.forks, request.Child); fork != nil {
+		return fork.Last, true
+	}
+	return l.history.Last(), false
+}
+
+// mayExtend reports whether l lacks the fork of request, and the frames of other up to end continue it.
+func (l sideLog) mayExtend(request split.Split, other sideLog, end gtid.GTID) bool {
+	last, hasFork := l.findEnd(request)
+	return !hasFork && last.Sequence < end.Sequence && other.history.MayContain(last) && end.Epoch.Generation() < request.ChildEpoch.Generation()
+}
+
+// extend returns l with the frames of other up to end.
+func (l sideLog) extend(other sideLog, end gtid.GTID) sideLog {
+	l.history = other.history.Prefix(end.Sequence)
+	l.forks = slices.DeleteFunc(slices.Clone(other.forks), func(fork split.Fork) bool {
+		return fork.Last.Sequence > end.Sequence || fork.IsImposed && fork.Last.Sequence == end.Sequence
+	})
+	return l
 }
 
 // findShard returns a shard without nodes if the view lacks shardID.
@@ -93,53 +260,22 @@ func (v ForkView) listRequestedSplits() (requests []split.Split) {
 		requests = append(requests, fork.Split)
 	}
 	for _, s := range v.shards {
-		if state := s.Layout.Split; state != nil && state.Phase == topology.SplitForking && FindFork(v.forks, s.ID) == nil {
+		if state := s.Layout.Split; state != nil && state.Phase == topology.SplitForking && s.IsStoreCurrent() && FindFork(v.forks, s.ID) == nil {
 			requests = append(requests, state.Split)
 		}
 	}
 	return requests
 }
 
-// listReachableLogs returns as replaced each log from before the shard's last forced failover, unless that has chosen it. No node may ever serve its end.
-func (s Shard) listReachableLogs() (current, replaced []shard.Status) {
-	chosen := s.Record.GetMembership().Current
-	if s.Record.Origin != nil {
-		chosen = s.Record.Origin.Configuration
-	}
-	for _, node := range s.Layout.ListNodes() {
-		health := s.Health[node.ID]
-		_, isChosen := chosen.FindMember(node.ID)
-		isReplaced := !s.Record.Epoch.IsForked() && health.Status.History.Last().Epoch.Generation() < s.Record.Epoch.Generation() && !isChosen
-		switch {
-		case !health.Reachable || health.Status.Durable.Errant || health.Status.State == shard.StateRebuilding:
-		case isReplaced:
-			replaced = append(replaced, health.Status.Status)
-		default:
-			current = append(current, health.Status.Status)
-		}
-	}
-	return current, replaced
-}
-
-// findSharedEnd returns the last frame in the log of status, a node of either side, that may precede the fork of request.
-func findSharedEnd(request split.Split, status shard.Status) gtid.GTID {
-	last := status.History.Last()
-	isBeforeFork := last.Epoch.Generation() < request.ChildEpoch.Generation()
-	switch fork := status.Ownership.FindFork(request.Child); {
-	case fork != nil && (!fork.IsImposed || !isBeforeFork):
-		return fork.Last
-	case isBeforeFork:
-		return last
-	}
-	return gtid.GTID{}
-}
-
 // DescribeSharedFrames returns the lines of a recovery's plan for frames.
-func DescribeSharedFrames(frames adminapi.SharedFrames) []string {
-	if frames.End.Sequence == 0 {
-		return nil
+func DescribeSharedFrames(frames adminapi.SharedFrames) (lines []string) {
+	if len(frames.Group) > 1 {
+		lines = append(lines, fmt.Sprintf("recover shards=%v together, so that they keep the same transactions from before their split", frames.Group))
 	}
-	return []string{fmt.Sprintf("take the transactions up to gtid=%s from shard %d, which shares them; if that has no primary, it needs a forced failover too", frames.End, frames.Shard)}
+	if frames.End.Sequence > 0 {
+		lines = append(lines, fmt.Sprintf("take the transactions up to gtid=%s from shard %d, which shares them; if that has no primary, it needs a forced failover too", frames.End, frames.Shard))
+	}
+	return append(lines, frames.Warnings...)
 }
 
 // ReopenSplit returns the step that lets the nodes of source, whose forced failover has frames, reach those of child again.

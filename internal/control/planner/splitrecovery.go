@@ -16,14 +16,16 @@ import (
 
 // ForkView is what a recovery knows about the splits of the whole fleet.
 type ForkView struct {
-	shards            []Shard
-	forks             []split.Fork
-	initialShardCount int
+	shards []Shard
+	// forks has committedForks, and those that a recovery may commit.
+	forks, committedForks []split.Fork
+	initialShardCount     int
 }
 
 // NewForkView takes every shard, those without slots included.
 func NewForkView(shards []Shard, initialShardCount int) ForkView {
-	forks := ListForks(shards)
+	committedForks := ListForks(shards)
+	forks := slices.Clone(committedForks)
 	for _, s := range shards {
 		if _, isElected := s.FindElectedPrimary(); isElected {
 			continue
@@ -37,12 +39,24 @@ func NewForkView(shards []Shard, initialShardCount int) ForkView {
 			}
 		}
 	}
-	return ForkView{shards, forks, initialShardCount}
+	return ForkView{shards, forks, committedForks, initialShardCount}
 }
 
+// AddForks returns the view with forks, which an earlier one has known.
+func (v ForkView) AddForks(forks []split.Fork) ForkView {
+	v.forks = MergeForks(v.forks, forks)
+	return v
+}
+
+// ListForks returns the known forks.
+func (v ForkView) ListForks() []split.Fork { return v.forks }
+
 // ListForksOf returns the known forks from and to shardID.
-func (v ForkView) ListForksOf(shardID int) []split.Fork {
-	return slices.DeleteFunc(slices.Clone(v.forks), func(fork split.Fork) bool { return fork.Source != shardID && fork.Child != shardID })
+func (v ForkView) ListForksOf(shardID int) []split.Fork { return SelectForksOf(v.forks, shardID) }
+
+// SelectForksOf returns those of forks that are from or to shardID.
+func SelectForksOf(forks []split.Fork, shardID int) []split.Fork {
+	return slices.DeleteFunc(slices.Clone(forks), func(fork split.Fork) bool { return fork.Source != shardID && fork.Child != shardID })
 }
 
 // IsUnforkedChild reports whether shardID is a child, and nothing shows that it has got its slots.
@@ -53,7 +67,7 @@ func (v ForkView) IsUnforkedChild(shardID int) bool {
 // LacksSlots reports whether request must not recover shardID, a child, as the owner of its slots. A source that elects by itself
 // may still discard an uncommitted fork. That counts only if the store has lost the split, and request recovers the source too.
 func (v ForkView) LacksSlots(shardID int, request adminapi.Request) bool {
-	isCommitted := shardID < v.initialShardCount || FindFork(ListForks(v.shards), shardID) != nil
+	isCommitted := shardID < v.initialShardCount || FindFork(v.committedForks, shardID) != nil
 	return v.IsUnforkedChild(shardID) || !isCommitted && (request.Shard != nil || v.findShard(shardID).IsStoreCurrent())
 }
 
@@ -70,7 +84,7 @@ func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (line
 		if state.Phase == topology.SplitCopying {
 			lines = append(lines, fmt.Sprintf("cancel the split into shard %d", child.ID))
 		} else {
-			lines = append(lines, fmt.Sprintf("warning: the log may have forked, so shard %d gets its slots in any case; if it then has no primary, run `cascade force-failover %[1]d`", child.ID))
+			lines = append(lines, fmt.Sprintf("warning: the log may have forked, so shard %d gets its slots in any case", child.ID))
 		}
 	}
 	for _, node := range source.Layout.ListNodes() {

@@ -50,6 +50,9 @@ type operation struct {
 	storeID string
 	// hasShortfall is true while a recovery waits, because it would keep less than its accepted plan.
 	hasShortfall bool
+	// group has the shards that a recovery stores together, and fenced is the result of its last attempt.
+	group  []*groupMember
+	fenced *fencedShard
 }
 
 // startController takes over the store's plan, without the nodes in absent.

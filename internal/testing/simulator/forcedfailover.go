@@ -40,19 +40,25 @@ func (c *controller) startRecovery(request adminapi.Request) {
 	if c.lacksSlots(request) {
 		return
 	}
-	view := c.observeShard()
-	plan, err := c.planRecovery(request, view, "")
-	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(view) {
+	members, err := c.listGroup(request)
+	var plans []planner.RecoveryPlan
+	for index := 0; index < len(members) && err == nil; index++ {
+		var plan planner.RecoveryPlan
+		plan, err = members[index].planRecovery(members[index].request, members[index].observeShard(), "")
+		plans = append(plans, plan)
+	}
+	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(c.observeShard()) {
 		return
 	}
-	if !plan.IsRebuild {
-		c.recordGapWarning(request, plan.Report.History)
+	for index, m := range members {
+		m.recoveryCount++
+		m.request.ID = fmt.Sprintf("recovery-%03d", m.recoveryCount)
+		m.operation = m.startOperation(m.request, adminapi.Step{Recovery: &plans[index].Report, Forks: m.listKnownForks()})
+		m.operation.storeID, m.operation.group = m.request.ID, members
 	}
-	c.recoveryCount++
-	request.ID = fmt.Sprintf("recovery-%03d", c.recoveryCount)
-	o := c.startOperation(request, adminapi.Step{Recovery: &plan.Report, Forks: c.listKnownForks()})
-	o.storeID = request.ID
-	c.recoverShard(o)
+	for _, m := range members {
+		m.recoverShard(m.operation)
+	}
 }
 
 // planRecovery plans from the reports of nodes that may not be fenced yet. storeID is empty in a preview.
@@ -93,7 +99,7 @@ func (c *controller) recoverShard(o *operation) {
 		plan, err := c.planRecovery(o.request, view, o.storeID)
 		if err == nil && plan.IsRebuild {
 			plan.Record.StoreID = view.NumberRebuild(o.storeID, startTime.Add(c.now))
-			c.replaceShard(o, plan, func() { c.checker.recordRebuild(plan.Record.Epoch) })
+			c.storeRebuild(o, plan)
 		}
 		if err != nil || plan.IsRebuild {
 			return false, err
@@ -141,7 +147,7 @@ func (c *controller) fenceSurvivors(o *operation, view planner.Shard) {
 }
 
 func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorEnds []gtid.Position) {
-	fenced.AcceptedRecovery = *o.step.Recovery
+	fenced.AcceptedRecovery, o.fenced = *o.step.Recovery, nil
 	plan, err := planner.PlanRecovery(o.request, fenced, c.store.marks.Marks)
 	if cmp.Or(err, c.checkGeneration(o.request, plan)) != nil || planner.DescribeShortfall(*o.step.Recovery, plan.Report) != "" {
 		return
@@ -150,29 +156,61 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 	plan.Record.StoreID = o.storeID
 	plan.Record.Epoch += gtid.Epoch(c.random.Uint32()) // This stands for gtid.DrawOriginOffset, which has no seed.
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
-	description := planner.DescribeRecovery(fenced, plan)
-	survivorEnds = append(survivorEnds, c.listSharedEnds(plan.Report.History.Last())...)
-	c.replaceShard(o, plan, func() {
-		c.tracef("operator", "%s", strings.Join(description, "; "))
-		c.generation = plan.Record.Epoch.Generation()
-		c.checker.recordRecovery(plan.Record.Epoch, survivorEnds, plan.Report, description, len(o.request.ConfirmStopped) > 0)
+	o.fenced = &fencedShard{fenced, plan, survivorEnds}
+	c.storeGroup(o.group)
+}
+
+// storeGroup stores the records of members in one transaction, once all are fenced.
+func (c *controller) storeGroup(members []*groupMember) {
+	var group []fencedShard
+	for _, m := range members {
+		if m.operation.fenced == nil || !slices.Contains(m.operations, m.operation) {
+			return
+		}
+		group = append(group, *m.operation.fenced)
+	}
+	if err := c.keepGroupForks(members, group); err != nil {
+		c.tracef("operator", "the recovery waits: %v", err)
+		return
+	}
+	for index, m := range members {
+		group[index].survivorEnds = slices.Concat(group[index].survivorEnds, m.listSharedEnds(group[index].plan.Report.History.Last()))
+	}
+	c.requestStore(func() {
+		for index, m := range members {
+			if m.store.record.Revision != group[index].plan.Record.Revision {
+				return
+			}
+		}
+		for index, m := range members {
+			plan, description := group[index].plan, planner.DescribeRecovery(group[index].Shard, group[index].plan)
+			m.tracef("operator", "%s", strings.Join(description, "; "))
+			m.generation = plan.Record.Epoch.Generation()
+			m.checker.recordRecovery(plan.Record.Epoch, group[index].survivorEnds, plan.Report, description, len(m.request.ConfirmStopped) > 0)
+			m.writePlan(plan)
+		}
 	})
 }
 
-// replaceShard stores plan, right after it calls observe, unless the record has changed.
-func (c *controller) replaceShard(o *operation, plan planner.RecoveryPlan, observe func()) {
-	c.keepForks(&plan, o.step.Forks)
+// storeRebuild stores plan, unless the record has changed.
+func (c *controller) storeRebuild(o *operation, plan planner.RecoveryPlan) {
+	if c.hasSplits() {
+		plan.KeepForks(c.clusterShard.shardIndex, planner.MergeForks(c.listKnownForks(), o.step.Forks), adminapi.SharedFrames{})
+	}
 	c.requestStore(func() {
-		s := &c.store
-		if s.record.Revision != plan.Record.Revision {
-			return
+		if c.store.record.Revision == plan.Record.Revision {
+			c.checker.recordRebuild(plan.Record.Epoch)
+			c.writePlan(plan)
 		}
-		observe()
-		s.resetEvidence(plan, plan.Record.StoreID)
-		s.signedRecovery, c.checker.highestRecoveryEpoch = mustSign(signer.SignRecovery(0, plan.Record)), max(c.checker.highestRecoveryEpoch, plan.Record.Epoch)
-		s.writeRecord(plan.Record)
-		c.writeLayout(plan.Layout)
 	})
+}
+
+func (c *controller) writePlan(plan planner.RecoveryPlan) {
+	s := &c.store
+	s.resetEvidence(plan, plan.Record.StoreID)
+	s.signedRecovery, c.checker.highestRecoveryEpoch = mustSign(signer.SignRecovery(0, plan.Record)), max(c.checker.highestRecoveryEpoch, plan.Record.Epoch)
+	s.writeRecord(plan.Record)
+	c.writeLayout(plan.Layout)
 }
 
 func (c *controller) awaitPrimary(o *operation) {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -79,7 +80,11 @@ func (sp *splitter) inheritCommit(position gtid.Position) {
 		if sp.child.isCanceledChild() && fork.Sequence == 0 {
 			return
 		}
-		panic(earlyEnd("source_with_two_histories")) // Its forced failover has committed what its old voters had discarded.
+		if sp.child.hasForcedFailover() || sp.isGapAllowed() || sp.getState().CancelReason != "" {
+			sp.statistics[fmt.Sprint("two_histories_", sp.child.hasForcedFailover(), sp.isGapAllowed(), sp.getState().CancelReason != "")]++
+			return
+		}
+		sp.source.failf("H8", "frame=%s replaces frames that the child of split=%s has inherited, without a forced failover of the child or --allow-unshared", position, sp.request.ID) // Its forced failover has committed what its old voters had discarded.
 	}
 	checker.commit("source", position)
 	if fork.Sequence == 0 {
@@ -146,7 +151,7 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 				continue
 			}
 			end, recovered := p.log.Last(), other.store.record.Epoch
-			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() && (!other.isChosenByRecovery(n) || !other.checker.contains(end)) {
+			if !recovered.IsForked() && end.Epoch.Generation() < recovered.Generation() && !other.checker.contains(end) {
 				continue // The other side's own forced failover need not keep this log.
 			}
 			for !sp.child.checker.branches[0].contains(end) || end.Epoch.Generation() >= sp.request.ChildEpoch.Generation() {
@@ -160,16 +165,6 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 	return ends
 }
 
-// isChosenByRecovery reports whether the shard's last forced failover continues the log of n.
-func (s *simulation) isChosenByRecovery(n *node) bool {
-	chosen := s.store.record.GetMembership().Current
-	if origin := s.store.record.Origin; origin != nil {
-		chosen = origin.Configuration
-	}
-	_, isChosen := chosen.FindMember(n.id)
-	return isChosen
-}
-
 // isSharedFrame reports whether p, after a forced failover that has committed nothing yet, may take position from the other
 // side of a split: the source has committed it before the fork.
 func (c *checker) isSharedFrame(p *process, position gtid.Position) bool {
@@ -177,7 +172,7 @@ func (c *checker) isSharedFrame(p *process, position gtid.Position) bool {
 	return c.hasSplits() && !origin.IsForked() && c.findBranch(origin).commitEpoch == 0 && slices.ContainsFunc(c.clusterShard.cluster.splits, func(sp *splitter) bool {
 		generation := sp.request.ChildEpoch.Generation()
 		return sp.findOtherSide(c.simulation) != c.simulation && origin.Generation() >= generation && position.Epoch.Generation() < generation &&
-			sp.child.checker.branches[0].contains(position)
+			(sp.child.checker.branches[0].contains(position) || sp.findOtherSide(c.simulation).checker.contains(position))
 	})
 }
 

@@ -193,6 +193,8 @@ func (c *controller) checkForcedFailover() {
 		c.runFor(refusalTimeout)
 	}
 	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true}
+	_, err := c.listGroup(c.confirmAllRegions(request))
+	request.AllowUnshared = errors.Is(err, planner.ErrUnsharedEnds) // Every node runs, so no other log will appear.
 	c.submitRecovery(request)
 	c.schedule(adoptTimeout, func() {
 		// The fence has found damage in the source's log, and the command asks for consent to the greater loss.

@@ -24,9 +24,6 @@ func (c *cluster) checkPayments() {
 	c.payers.isStopped = true
 	// The last retries, and the duplicates of messages, are still on their way.
 	c.runFor(maxMessageDelay)
-	for _, sp := range c.splits {
-		sp.checkGapWarning()
-	}
 	if slices.ContainsFunc(c.splits, (*splitter).hasGap) {
 		c.statistics["gap_before_fork"]++
 		return

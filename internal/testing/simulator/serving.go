@@ -38,7 +38,7 @@ type clusterShard struct {
 	creation *splitter
 	// forkRefusedAt is when the shard's payments last forbade a fork.
 	forkRefusedAt time.Duration
-	// hasGapWarning is true once a recovery has warned that the other side of a split may keep more transactions.
+	// hasGapWarning is true once a recovery with --allow-unshared has warned that the other side of a split may keep more transactions.
 	hasGapWarning bool
 	// hasLostRepair is true once loseRepair has forced a failover of the shard.
 	hasLostRepair bool

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -337,34 +336,6 @@ func (s *simulation) listKnownForks() []split.Fork {
 	return s.clusterShard.cluster.observeForks().ListForksOf(s.clusterShard.shardIndex)
 }
 
-// keepForks settles the splits of a shard that plan recovers, and gives plan their forks, as package controller does.
-// planned holds those that were known when the recovery began.
-func (s *simulation) keepForks(plan *planner.RecoveryPlan, planned []split.Fork) {
-	if !s.hasSplits() {
-		return
-	}
-	c, own := s.clusterShard.cluster, s.clusterShard.shardIndex
-	frames := c.observeForks().PlanSharedFrames(own, plan.Report.History)
-	if frames.End.Sequence > 0 {
-		s.tracef("operator", "%v", planner.DescribeSharedFrames(frames))
-		if frames.Shard < own {
-			c.statistics["shared_frames_of_source"]++
-		} else {
-			c.statistics["shared_frames_of_child"]++
-		}
-	}
-	for _, sp := range c.splits {
-		if sp.source == s && !plan.IsRebuild {
-			source, child := s.observeOwnShard(), sp.child.observeOwnShard()
-			fork := planner.FindFork(planner.MergeForks(s.listKnownForks(), planned), sp.request.Child)
-			if layout := cmp.Or(planner.SettleSplit(source, child, fork).Layout, planner.ReopenSplit(source, child, frames).Layout); layout != nil {
-				sp.writeLayout(*layout)
-			}
-		}
-	}
-	plan.KeepForks(own, planner.MergeForks(s.listKnownForks(), planned), frames)
-}
-
 // finishSplits ends the faults, and follows the runbook until every split has ended and every shard has converged.
 func (c *cluster) finishSplits() {
 	c.links.heal()
@@ -391,6 +362,9 @@ func (c *cluster) finishSplits() {
 		if s.controller.checkRecovery(); sp != nil && !c.runUntil(resumeTimeout, func() bool { return !sp.getState().IsUnfinished() }) {
 			s.failf("convergence", "the split is not done: %s%s", sp.observe().Advance().Pending, s.describeShard())
 		}
+	}
+	for _, sp := range c.splits {
+		sp.checkGap()
 	}
 }
 

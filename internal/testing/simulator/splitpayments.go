@@ -173,23 +173,15 @@ func (sp *splitter) hasGap() bool {
 	return sp.oracle.hasMovedSlots() && !slices.Equal(inherited, listTransactions(sp.source.checker.history[:sp.findForkSequence()]))
 }
 
-// recordGapWarning records whether request, a recovery that continues the log chosen, warns of a gap before a fork.
-// The simulated operator also overrides the refusal that a controller gives in place of the warning.
-func (s *simulation) recordGapWarning(request adminapi.Request, chosen gtid.Set) {
-	if !s.hasSplits() {
-		return
-	}
-	forks, own := s.clusterShard.cluster.observeForks(), s.clusterShard.shardIndex
-	if warnings, err := forks.CheckSharedFrames(own, gtid.Max(chosen.Last(), forks.PlanSharedFrames(own, chosen).End), request); len(warnings) > 0 || err != nil {
-		s.clusterShard.hasGapWarning = true
+// checkGap accepts a gap only after the operator's consent, and the warning that docs/guarantees.md promises.
+func (sp *splitter) checkGap() {
+	if sp.hasGap() && !sp.isGapAllowed() {
+		sp.child.failf("H8", "the sides of split=%s have different transactions before its fork, without --allow-unshared and its warning", sp.request.ID)
 	}
 }
 
-// checkGapWarning accepts a gap only after the warning that docs/guarantees.md promises.
-func (sp *splitter) checkGapWarning() {
-	if sp.hasGap() && !sp.source.clusterShard.hasGapWarning && !sp.child.clusterShard.hasGapWarning {
-		sp.child.failf("H8", "the sides of split=%s have different transactions before its fork, and no recovery has warned of that", sp.request.ID)
-	}
+func (sp *splitter) isGapAllowed() bool {
+	return sp.source.clusterShard.hasGapWarning || sp.child.clusterShard.hasGapWarning
 }
 
 // mayRefuseFork reports whether the cluster has had a recovery or has a blocked payment, without which no payment forbids a fork (X14).
