@@ -108,7 +108,7 @@ func TestRepairPassesMovedAccountsAfterAnImposedFork(t *testing.T) {
 	h.check(h.PowerLoss(lostVoters...))
 	h.check(h.Kill(childNodes...))
 	h.check(h.Heal())
-	h.run("force-failover 0 --accept-data-loss --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
+	h.run("force-failover 0 --accept-data-loss --allow-unshared --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
 	h.check(h.StartProcesses(childNodes...))
 
 	output, err := h.tryRun("reconcile --accept-unshared 2 --dry-run")
@@ -125,7 +125,7 @@ func TestRepairPassesMovedAccountsAfterAnImposedFork(t *testing.T) {
 	h.expect("GET "+other, "95")
 }
 
-// The source loses a payment between a kept and a moved slot. The child's voters were confirmed as lost, but return with it.
+// The source loses a payment between a kept and a moved slot. The operator allows that while the whole child is down, which returns with it.
 func TestReconcileFailsUntilUnsharedHistoryIsAccepted(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, devcluster.Options{ShardCount: 2, SpareHostCount: 1, Topology: filepath.Join("testdata", "two-regions.yaml")})
@@ -142,7 +142,7 @@ func TestReconcileFailsUntilUnsharedHistoryIsAccepted(t *testing.T) {
 	h.check(h.PowerLoss(lostVoters...))
 	h.check(h.Kill(childNodes...))
 	h.check(h.Heal())
-	h.run("force-failover 0 --accept-data-loss --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
+	h.run("force-failover 0 --accept-data-loss --allow-unshared --confirm-stopped " + strings.Join(slices.Concat(lostVoters, childNodes), ","))
 	h.check(h.StartProcesses(childNodes...))
 
 	const unshared = "shards 0 and 2 have different transactions from before their split: only shard 2 has those after gtid="

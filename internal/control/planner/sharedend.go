@@ -57,7 +57,9 @@ func (v ForkView) ChooseRecoverySources(request adminapi.Request, requestedIDs [
 	return sources, partnerIDs
 }
 
+// previewRecovery leaves the refusals for a missing consent or confirmation to the shard's step.
 func (s Shard) previewRecovery(request adminapi.Request) (source string, err error) {
+	request.DryRun, request.AcceptDataLoss = true, false
 	if primary, isElected := s.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working", primary)
 	}

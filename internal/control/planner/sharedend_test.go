@@ -1,6 +1,10 @@
 package planner
 
 import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,44 +43,110 @@ func TestChildIsNotRecoveredByUncommittedFork(t *testing.T) {
 	}
 }
 
-func TestForcedFailoverBeforeForkNeedsTheOtherSide(t *testing.T) {
-	view := newReadySplit(t).withPhase(topology.SplitDone)
-	state, forkedAt := view.Child.Layout.Split, gtid.GTID{Epoch: 1, Sequence: 50}
-	state.Fork = &split.Fork{Split: state.Split, Last: forkedAt}
-	chosen := gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 40})
-	child := setCondition(view.Child, Down, listIDs(view.Child.Layout.ListNodes())...)
-	for confirmed, isAllowed := range map[string]bool{"v1": false, "home": true} {
-		forks := NewForkView([]Shard{view.Source, child}, 1)
-		warnings, err := forks.CheckSharedFrames(0, chosen.Last(), adminapi.Request{ConfirmStopped: []string{confirmed}})
-		if (err == nil) != isAllowed || (len(warnings) > 0) != isAllowed {
-			t.Errorf("confirm_stopped=%s: warnings=%q, error=%v; expected to be allowed with a warning: %t", confirmed, warnings, err, isAllowed)
-		}
-	}
+// lostFork is a split that has forked at sequence 50, after which both sides have lost their home region.
+type lostFork struct {
+	sides [2]Shard
+	fork  split.Fork
+}
 
-	survivor := child.Layout.ListNodes()[0].ID
-	child = changeHealth(reportFork(child, survivor, state.Split, forkedAt.Sequence), survivor, func(health *Health) {
-		health.Reachable, health.Status.History = true, gtid.Set{}.Extend(forkedAt).Extend(gtid.GTID{Epoch: state.ChildEpoch, Sequence: 90})
-	})
-	forks := NewForkView([]Shard{view.Source, child}, 1)
-	frames := forks.PlanSharedFrames(0, chosen)
-	if warnings, err := forks.CheckSharedFrames(0, frames.End, adminapi.Request{}); frames.End != forkedAt || err != nil || len(warnings) > 0 {
-		t.Errorf("frames=%+v, warnings=%q, error=%v; expected those up to gtid=%s", frames, warnings, err, forkedAt)
+// newLostFork gives the survivors of each side logs up to its sequence. With 0 it has none.
+func newLostFork(t *testing.T, sequences [2]gtid.Sequence) lostFork {
+	view := newReadySplit(t).withPhase(topology.SplitDone)
+	state := view.Child.Layout.Split
+	state.Fork = &split.Fork{Split: state.Split, Last: gtid.GTID{Epoch: 1, Sequence: 50}}
+	lost := lostFork{[2]Shard{view.Source, view.Child}, *state.Fork}
+	for index, sequence := range sequences {
+		lost.sides[index] = setCondition(lost.sides[index], Down, listIDs(lost.sides[index].selectNodes(func(node topology.NodeSpec) bool {
+			return node.Region == "home" || sequence == 0
+		}))...)
+		lost.changeLogs(index, func(status *shard.Status) {
+			status.History, status.Commit, status.Parent = gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: max(sequence, 1)}), sequence, ""
+			if sequence >= 50 {
+				status.Ownership = split.NewOwnership(index, 1, []split.Fork{lost.fork})
+			}
+		})
 	}
-	if layout := ReopenSplit(view.Source, child, frames).Layout; layout == nil || layout.Source == nil {
-		t.Errorf("layout=%+v; expected one that names the source", layout)
+	return lost
+}
+
+func (l *lostFork) changeLogs(index int, change func(*shard.Status)) {
+	for id := range l.sides[index].Health {
+		l.sides[index] = changeHealth(l.sides[index], id, func(health *Health) { change(&health.Status.Status) })
 	}
 }
 
-func TestForcedFailoverBeforeForkWarnsOfReplacedLogs(t *testing.T) {
-	view := newReadySplit(t).withPhase(topology.SplitDone)
-	state, forkedAt := view.Child.Layout.Split, gtid.GTID{Epoch: 1, Sequence: 50}
-	state.Fork = &split.Fork{Split: state.Split, Last: forkedAt}
-	source := changeHealth(view.Source, "v2", func(health *Health) { health.Status.History = gtid.Set{}.Extend(forkedAt) })
-	source.Record.Epoch, source.Record.Origin = forkedAt.Epoch.NextGeneration(), &shard.Origin{}
-	forks, chosen := NewForkView([]Shard{source, view.Child}, 1), gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 40})
-	frames := forks.PlanSharedFrames(1, chosen)
-	warnings, err := forks.CheckSharedFrames(1, chosen.Last(), adminapi.Request{})
-	if frames.End.Sequence != 0 || err != nil || len(warnings) != 1 || !strings.Contains(warnings[0], "replaced nodes of shard 0") {
-		t.Errorf("frames=%+v, warnings=%q, error=%v; expected no frames, and a warning of the replaced nodes", frames, warnings, err)
+// impose makes the side one that a forced failover has continued from sequence.
+func (l *lostFork) impose(index int, sequence gtid.Sequence) {
+	last, epoch := gtid.GTID{Epoch: 1, Sequence: sequence}, l.fork.ChildEpoch.NextGeneration()
+	l.sides[index].Record.Epoch = epoch
+	l.changeLogs(index, func(status *shard.Status) {
+		status.History = gtid.Set{}.Extend(last).Extend(gtid.GTID{Epoch: epoch, Sequence: 90})
+		status.Ownership = split.NewOwnership(index, 1, []split.Fork{{Split: l.fork.Split, Last: last, IsImposed: true}})
+	})
+}
+
+// describePlan returns the last sequence that each recovered shard takes, and its group, for a forced failover of shardID.
+func (l *lostFork) describePlan(shardID int, allowsUnshared bool) (description string, err error) {
+	view := NewForkView(l.sides[:], 1)
+	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: &shardID, AcceptDataLoss: true, ConfirmStopped: []string{"home"}, AllowUnshared: allowsUnshared}
+	sources, _ := view.ChooseRecoverySources(request, []int{shardID})
+	frames, err := view.PlanSharedFrames(request, sources)
+	var parts []string
+	for _, id := range slices.Sorted(maps.Keys(frames)) {
+		parts = append(parts, fmt.Sprintf("%d takes %d in %v%s", id, frames[id].End.Sequence, frames[id].Group, strings.Repeat(" warned", len(frames[id].Warnings))))
+	}
+	return strings.Join(parts, ", "), err
+}
+
+func TestForcedFailoverBeforeForkNeedsTheOtherSide(t *testing.T) {
+	purgeChild := func(l *lostFork) { l.changeLogs(1, func(status *shard.Status) { status.LogBase = 45 }) }
+	replaceSource := func(l *lostFork) { l.sides[0].Record.Epoch = l.fork.ChildEpoch.NextGeneration() }
+	for _, test := range []struct {
+		name      string
+		sequences [2]gtid.Sequence
+		change    func(*lostFork)
+		shardID   int
+		// expected is the plan with --allow-unshared. Without it, one with a warning is refused.
+		expected string
+	}{
+		{"own fork", [2]gtid.Sequence{60, 0}, nil, 0, "0 takes 0 in [0]"},
+		{"fork of the child", [2]gtid.Sequence{40, 50}, nil, 0, "0 takes 50 in [0]"},
+		{"fork of the source", [2]gtid.Sequence{60, 40}, nil, 1, "1 takes 50 in [1]"},
+		{"longer child", [2]gtid.Sequence{40, 45}, nil, 0, "0 takes 45 in [0 1], 1 takes 0 in [0 1]"},
+		{"longer source", [2]gtid.Sequence{45, 40}, nil, 0, "0 takes 0 in [0 1], 1 takes 45 in [0 1]"},
+		{"equal logs", [2]gtid.Sequence{40, 40}, nil, 1, "0 takes 0 in [0 1], 1 takes 0 in [0 1]"},
+		{"no node of the child", [2]gtid.Sequence{40, 0}, nil, 0, "0 takes 0 in [0] warned"},
+		{"purged frames", [2]gtid.Sequence{40, 50}, purgeChild, 0, "0 takes 0 in [0] warned"},
+		{"imposed end", [2]gtid.Sequence{40, 45}, func(l *lostFork) { l.impose(1, 45) }, 0, "0 takes 45 in [0]"},
+		{"log beyond the imposed end", [2]gtid.Sequence{48, 45}, func(l *lostFork) { l.impose(1, 45) }, 0, "0 takes 0 in [0] warned"},
+		{"replaced log with the fork", [2]gtid.Sequence{60, 45}, func(l *lostFork) { l.impose(1, 45); replaceSource(l) }, 0, "0 takes 0 in [0] warned"},
+		{"replaced log of the other side", [2]gtid.Sequence{60, 40}, replaceSource, 1, "0 takes 0 in [0 1], 1 takes 50 in [0 1]"},
+		{"replaced log beside an original child", [2]gtid.Sequence{60, 0}, replaceSource, 0, "0 takes 0 in [0]"},
+		{"fork of a deposed primary", [2]gtid.Sequence{60, 50}, func(l *lostFork) {
+			l.changeLogs(0, func(status *shard.Status) {
+				status.Commit, status.Ownership = 40, split.NewOwnership(0, 1, []split.Fork{{Split: l.fork.Split, Last: gtid.GTID{Epoch: 1, Sequence: 55}}})
+			})
+		}, 0, "0 takes 0 in [0] warned"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			lost := newLostFork(t, test.sequences)
+			if test.change != nil {
+				test.change(&lost)
+			}
+			if actual, err := lost.describePlan(test.shardID, true); actual != test.expected || err != nil {
+				t.Errorf("plan=%q, error=%v; expected %q", actual, err, test.expected)
+			}
+			isRefused := strings.Contains(test.expected, "warned")
+			if actual, err := lost.describePlan(test.shardID, false); errors.Is(err, ErrUnsharedEnds) != isRefused || !isRefused && actual != test.expected {
+				t.Errorf("without --allow-unshared: plan=%q, error=%v; expected a refusal: %t", actual, err, isRefused)
+			}
+		})
+	}
+}
+
+func TestSourceThatTakesFramesReopensItsSplit(t *testing.T) {
+	lost := newLostFork(t, [2]gtid.Sequence{40, 50})
+	if layout := ReopenSplit(lost.sides[0], lost.sides[1], adminapi.SharedFrames{End: lost.fork.Last, Shard: 1}).Layout; layout == nil || layout.Source == nil {
+		t.Errorf("layout=%+v; expected one that names the source", layout)
 	}
 }

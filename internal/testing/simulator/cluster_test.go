@@ -36,7 +36,7 @@ func runClusterSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, erro
 			t.Errorf("no seed reached %s", name)
 		}
 	}
-	if count := totals["blocked_cluster"] + totals["source_with_two_histories"] + totals["unmarked_rollback"] + totals["expired_journal"] + totals["gap_before_fork"]; count > totals["seeds"]/5 {
+	if count := totals["blocked_cluster"] + totals["unmarked_rollback"] + totals["expired_journal"]; count > totals["seeds"]/5 {
 		t.Errorf("count=%d of seed_count=%d were blocked or ended early, expected at most a fifth", count, totals["seeds"])
 	}
 }
@@ -74,7 +74,7 @@ func TestSplitPaymentSeeds(t *testing.T) {
 
 func TestImposedForkSeeds(t *testing.T) {
 	t.Parallel()
-	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs", "repeated_repair_by_heirs")
+	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs", "repeated_repair_by_heirs", "joint_recovery", "refused_unshared_ends", "unshared_payment")
 }
 
 func TestAccountSeeds(t *testing.T) {

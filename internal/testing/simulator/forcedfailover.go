@@ -173,8 +173,12 @@ func (c *controller) storeGroup(members []*groupMember) {
 		c.tracef("operator", "the recovery waits: %v", err)
 		return
 	}
+	survivors := map[*simulation][]*node{}
 	for index, m := range members {
-		group[index].survivorEnds = slices.Concat(group[index].survivorEnds, m.listSharedEnds(group[index].plan.Report.History.Last()))
+		survivors[m.simulation] = slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !group[index].Health[n.id].Reachable })
+	}
+	for index, m := range members {
+		group[index].survivorEnds = slices.Concat(group[index].survivorEnds, m.listSharedEnds(group[index].plan.Report.History.Last(), survivors))
 	}
 	c.requestStore(func() {
 		for index, m := range members {

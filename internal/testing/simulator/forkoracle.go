@@ -135,8 +135,9 @@ func (sp *splitter) recordPublication(fork split.Fork) {
 }
 
 // listSharedEnds returns how far the reachable nodes on the other side of each fork could continue the log that ends at chosen
-// with frames that both sides share. A forced failover to that log must keep them (H8).
-func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
+// with frames that both sides share. A forced failover to that log must keep them (H8). Of a side that is
+// recovered with it, fenced has the nodes that have answered the fence. One that starts after that is no survivor of either side.
+func (s *simulation) listSharedEnds(chosen gtid.GTID, fenced map[*simulation][]*node) (ends []gtid.Position) {
 	if !s.hasSplits() {
 		return nil
 	}
@@ -145,7 +146,11 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID) (ends []gtid.Position) {
 		if other == s || !sp.oracle.hasMovedSlots() && sp.getState().Phase != topology.SplitForking {
 			continue
 		}
-		for _, n := range other.nodes {
+		survivors, isFenced := fenced[other]
+		if !isFenced {
+			survivors = other.nodes
+		}
+		for _, n := range survivors {
 			p := n.getRunningProcess()
 			if p == nil || !other.controller.canReach(n) || p.log.Base() > chosen.Sequence || p.directory.State().Errant || p.replica.GetStatus().State == shard.StateRebuilding {
 				continue

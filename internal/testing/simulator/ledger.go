@@ -68,12 +68,13 @@ func (c *cluster) readLedger() *ledger {
 		l.hasLostWrites = append(l.hasLostWrites, s.hasSlots() && s.hasLostWrites())
 		for _, position := range s.checker.history {
 			f := s.clusterShard.frames[position]
-			if f.Frame == nil || f.Kind() != frame.KindTransactions || s.isInherited(position) {
+			if f.Frame == nil || f.Kind() != frame.KindTransactions || s.isInherited(position) && s.clusterShard.creation.source.checker.contains(position) {
 				continue
 			}
-			current := transaction{shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.findCommitTime(position)}
+			current := transaction{s.findWriter(position).clusterShard.shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.findCommitTime(position)}
 			for writes := writeset.NewIterator(f.Payload()); writes.Next(); {
 				switch written := accounts[string(writes.Key)]; {
+				case written != nil && !c.isInOwnersHistory(written, position):
 				case written != nil:
 					l.readBalance(current, written, writes.Write)
 				case writes.Kind == writeset.PutRecord || writes.Kind == writeset.PutTimedRecord:
@@ -82,6 +83,11 @@ func (c *cluster) readLedger() *ledger {
 					current.id.Sequence++
 				}
 			}
+		}
+	}
+	for _, p := range c.payers.excludedPayments {
+		for _, moved := range p.legs {
+			l.movements[moved.amount-firstAmount] = legMovements{}
 		}
 	}
 	return l

@@ -25,6 +25,8 @@ const (
 
 // payers are the clients of a cluster that open accounts and pay. They record each request and each reply.
 type payers struct {
+	// excludedPayments has those that excludeUnsharedPayments has taken out of payments.
+	excludedPayments []*payment
 	*cluster
 	accounts []*account
 	payments []*payment

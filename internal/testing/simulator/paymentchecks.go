@@ -24,10 +24,7 @@ func (c *cluster) checkPayments() {
 	c.payers.isStopped = true
 	// The last retries, and the duplicates of messages, are still on their way.
 	c.runFor(maxMessageDelay)
-	if slices.ContainsFunc(c.splits, (*splitter).hasGap) {
-		c.statistics["gap_before_fork"]++
-		return
-	}
+	hasGap := c.excludeUnsharedPayments()
 	if c.readLedger().checkHistory(math.MaxInt64); !c.waitForWrites() {
 		c.statistics["blocked_cluster"]++
 		return
@@ -55,7 +52,9 @@ func (c *cluster) checkPayments() {
 	c.waitForSettlement()
 	l := c.readLedger()
 	l.checkHistory(settledAt)
-	l.checkCut("conservation", l.readLastCut())
+	if !hasGap { // The sum has the halves of the excluded payments.
+		l.checkCut("conservation", l.readLastCut())
+	}
 	l.checkAccounts()
 	l.countOutcomes()
 	l.countSplitLegs()

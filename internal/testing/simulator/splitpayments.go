@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
@@ -82,14 +81,19 @@ func (sp *splitter) loseFork() {
 	}
 	sp.runFor(lag)
 	sides := []*simulation{sp.source, sp.child}
+	var lostSide *simulation // No node of it survives, so only the operator's consent to a gap recovers the other.
+	if sp.needsSurvivors && sp.drawChance(0.25) {
+		lostSide = drawElement(sp.random, sides...)
+	}
 	for _, n := range slices.Concat(sp.source.nodes, sp.child.nodes) {
-		if n.region == homeRegion {
+		if n.region == homeRegion || n.simulation == lostSide {
 			n.losePower(8 * time.Second)
 		}
 	}
 	sp.runFor(2500 * time.Millisecond)
 	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true}
-	for range 3 { // A child is refused until its source has been recovered.
+	for attempt := range 3 {
+		request.AllowUnshared = lostSide != nil && attempt == 1
 		for _, s := range sides {
 			if !s.isCanceledChild() {
 				s.controller.submitRecovery(request)
@@ -97,7 +101,7 @@ func (sp *splitter) loseFork() {
 			sp.runFor(time.Second)
 		}
 	}
-	if sp.needsSurvivors && sp.drawChance(0.5) {
+	if sp.needsSurvivors && lostSide == nil && sp.drawChance(0.7) {
 		sp.loseRepair(drawElement(sp.random, sides[1:], sides[1:], sides[:1], sides))
 	}
 }
@@ -161,29 +165,6 @@ func (sp *splitter) findForkSequence() gtid.Sequence {
 	return gtid.Sequence(index)
 }
 
-// hasGap reports whether a forced failover has left one side of a fork without a transaction from before it that the other side has.
-func (sp *splitter) hasGap() bool {
-	listTransactions := func(history []gtid.Position) []gtid.Position {
-		return slices.DeleteFunc(slices.Clone(history), func(position gtid.Position) bool {
-			f := sp.source.clusterShard.frames[position].Frame
-			return f == nil || f.Kind() != frame.KindTransactions
-		})
-	}
-	inherited := slices.DeleteFunc(listTransactions(sp.child.checker.history), func(position gtid.Position) bool { return !sp.child.isInherited(position) })
-	return sp.oracle.hasMovedSlots() && !slices.Equal(inherited, listTransactions(sp.source.checker.history[:sp.findForkSequence()]))
-}
-
-// checkGap accepts a gap only after the operator's consent, and the warning that docs/guarantees.md promises.
-func (sp *splitter) checkGap() {
-	if sp.hasGap() && !sp.isGapAllowed() {
-		sp.child.failf("H8", "the sides of split=%s have different transactions before its fork, without --allow-unshared and its warning", sp.request.ID)
-	}
-}
-
-func (sp *splitter) isGapAllowed() bool {
-	return sp.source.clusterShard.hasGapWarning || sp.child.clusterShard.hasGapWarning
-}
-
 // mayRefuseFork reports whether the cluster has had a recovery or has a blocked payment, without which no payment forbids a fork (X14).
 func (c *cluster) mayRefuseFork() bool {
 	return slices.ContainsFunc(c.shards, func(s *simulation) bool { return s.controller.recoveryCount > 0 }) || len(c.readLedger().findBlockedPayments()) > 0
@@ -193,7 +174,7 @@ func (c *cluster) mayRefuseFork() bool {
 func (l *ledger) isOwner(t transaction, key string) bool {
 	owners := l.slots.ListOwners(hashslot.Compute([]byte(key)))
 	index := slices.Index(owners, t.shardIndex)
-	return index >= 0 && (index == len(owners)-1 || t.id.Sequence < l.forkSequences[owners[index+1]])
+	return index >= 0 && (index == len(owners)-1 || t.id.Sequence < l.forkSequences[owners[index+1]] || l.shards[owners[index+1]].checker.contains(t.frame.Position()))
 }
 
 // listOwners returns the shards that have owned key.
