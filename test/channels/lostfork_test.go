@@ -61,26 +61,21 @@ func (h *harness) waitForStatus(isExpected func(adminapi.Status) bool) (status a
 
 // forkWithoutSurvivors splits shard 0 after payments. The region east of both sides gets neither. It returns their voters, which have lost power.
 func (l lostFork) forkWithoutSurvivors(payments ...string) (lostVoters []string) {
-	const heldVoter = "home-a-spare1-1"
-	slot, sourceNodes := hashslot.Compute([]byte(l.moved)), slices.Concat(l.listNodes(0, "home"), l.listNodes(0, "east"))
-	l.check(l.Partition([]string{heldVoter}, []string{devcluster.TargetNodes}))
+	const heldReader = "east-c-spare1-1" // The split waits for it while the controllers reach it.
+	slot := hashslot.Compute([]byte(l.moved))
+	l.check(l.Partition([]string{heldReader}, []string{devcluster.TargetNodes}))
 	l.run(fmt.Sprintf("split-shard 0 --no-wait --id split --slots %d", slot))
 	childNodes := l.waitForStatus(func(status adminapi.Status) bool {
 		return len(status.Splits) == 1 && status.Splits[0].CurrentCount == len(status.Splits[0].Nodes)-1
 	}).Splits[0].Nodes
-	isHome := func(id string) bool {
-		return strings.HasPrefix(id, "home-") || slices.Contains(l.listNodes(0, "home"), id)
-	}
-	survivors := slices.DeleteFunc(slices.Concat(sourceNodes, childNodes), isHome)
-	lostVoters = slices.DeleteFunc(slices.Concat(sourceNodes, childNodes), func(id string) bool { return !isHome(id) })
-	l.check(l.Pause(heldVoter))
-	l.check(l.Heal())
-	l.check(l.Partition(survivors, []string{"home"}))
+	isSurvivor := func(id string) bool { return strings.HasPrefix(id, "east-") }
+	lostVoters = slices.Concat(l.listNodes(0, "home"), slices.DeleteFunc(slices.Clone(childNodes), isSurvivor))
+	l.check(l.Partition(append(l.listNodes(0, "east"), "east-a-spare1-1", "east-b-spare1-1"), []string{"home"}))
 	for _, payment := range payments {
 		l.expect(payment, "[ok", "[duplicate")
 	}
 	l.waitForChannels(1, isSettled)
-	l.check(l.Resume(heldVoter))
+	l.check(l.Partition([]string{heldReader}, []string{"home"}))
 	l.run("operations wait split")
 	l.slots = l.slots.Assign(2, hashslot.Ranges{{First: slot, Last: slot}})
 	l.check(l.PowerLoss(lostVoters...))
