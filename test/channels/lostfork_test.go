@@ -83,9 +83,18 @@ func (l lostFork) forkWithoutSurvivors(payments ...string) (lostVoters []string)
 	return lostVoters
 }
 
+// forceFailover repeats the command while the last commits that a survivor has reported are recent.
 func (h *harness) forceFailover(shard int, lostIDs []string) string {
 	h.Helper()
-	return h.run(fmt.Sprintf("force-failover %d --accept-data-loss --confirm-stopped %s", shard, strings.Join(lostIDs, ",")))
+	for {
+		output, err := h.tryRun(fmt.Sprintf("force-failover %d --accept-data-loss --confirm-stopped %s", shard, strings.Join(lostIDs, ",")))
+		if err == nil {
+			return output
+		}
+		if !strings.Contains(output, "still streams its commits") || !wakeup.Sleep(h.ctx, 100*time.Millisecond) {
+			h.Fatalf("cascade force-failover has error=%v and output=%q", err, output)
+		}
+	}
 }
 
 // The operator forces a failover of the source alone, and then starts the child's voters, which have a payment between the two.

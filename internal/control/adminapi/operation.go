@@ -226,5 +226,5 @@ type SharedFrames struct {
 	// Group lists, in ascending order, the shards whose records are stored in one transaction. It has the recovered shard.
 	Group []int `json:"group,omitempty"`
 	// Warnings has the refusals that Request.AllowUnshared or a dry run has overridden.
-	Warnings []string `json:"-"`
+	Warnings []string `json:"warnings,omitempty"`
 }

@@ -90,7 +90,7 @@ func (c *controller) buildRecovery(ctx context.Context, request adminapi.Request
 	}
 	plan, err := planner.PlanRecovery(request, shard, marks)
 	if err == nil {
-		step.Recovery, step.Changes, step.Successor = &plan.Report, planner.DescribeRecovery(shard, plan), plan.Target
+		step.Recovery, step.Changes, step.Successor = &plan.Report, append(planner.DescribeRecovery(shard, plan), planner.DescribeSharedFrames(step.SharedFrames)...), plan.Target
 	}
 	return plan, err
 }

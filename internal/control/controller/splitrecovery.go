@@ -55,7 +55,7 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 			return err
 		}
 		lines, err := view.DescribeSplitsOf(shard, request)
-		step.Changes = slices.Concat(step.Changes, lines, planner.DescribeSharedFrames(step.SharedFrames))
+		step.Changes = append(step.Changes, lines...)
 		return err
 	})
 }

@@ -63,7 +63,7 @@ func (s Shard) previewRecovery(request adminapi.Request) (source string, err err
 	if primary, isElected := s.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working", primary)
 	}
-	plan, err := PlanRecovery(request, s, nil)
+	plan, err := PlanRecovery(request, s.RestoreFenceEvidence(""), nil)
 	return plan.Report.Source, cmp.Or(s.CheckNoHiddenPrimary(), err)
 }
 

@@ -64,13 +64,15 @@ func (c *cluster) readLedger() *ledger {
 	for _, a := range c.payers.accounts {
 		accounts[a.key] = a
 	}
+	isRead := map[gtid.Position]bool{} // A child has frames of its source.
 	for shardIndex, s := range c.shards {
 		l.hasLostWrites = append(l.hasLostWrites, s.hasSlots() && s.hasLostWrites())
 		for _, position := range s.checker.history {
 			f := s.clusterShard.frames[position]
-			if f.Frame == nil || f.Kind() != frame.KindTransactions || s.isInherited(position) && s.clusterShard.creation.source.checker.contains(position) {
+			if f.Frame == nil || f.Kind() != frame.KindTransactions || isRead[position] || !s.hasSlots() {
 				continue
 			}
+			isRead[position] = true
 			current := transaction{s.findWriter(position).clusterShard.shardIndex, gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, f, s.findCommitTime(position)}
 			for writes := writeset.NewIterator(f.Payload()); writes.Next(); {
 				switch written := accounts[string(writes.Key)]; {
