@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -55,9 +56,8 @@ type channelAudit struct {
 	held     channel.Held
 	// awaitsReceipt is reconcile.Cut.AwaitsReceipt.
 	awaitsReceipt bool
-	// hasHeirs says that a repair of the channel has left entries to heirs.
-	hasHeirs   bool
-	heirLosses []reconcile.HeirLoss
+	cut           reconcile.Cut
+	heirLosses    []reconcile.HeirLoss
 }
 
 // auditChannel reads a reconcile.Cut, and the journal that its audit needs.
@@ -82,7 +82,7 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 		}
 	}
 	result.totals, result.loss, err = audit.Finish()
-	if result.hasHeirs = len(cut.HeirRanges) > 0; err == nil && result.hasHeirs {
+	if result.cut = cut; err == nil && len(cut.HeirRanges) > 0 {
 		result.heirLosses, err = c.listHeirLosses(ctx, id, cut)
 	}
 	return result, err
@@ -109,6 +109,18 @@ func (c *controller) listHeirLosses(ctx context.Context, id channel.ID, cut reco
 		}
 	}
 	return losses, err
+}
+
+// checkInheritedCredits applies reconcile.CheckInheritedCredits to the shard heir. A channel with a loss has its own report.
+func (c *controller) checkInheritedCredits(ctx context.Context, heir int) error {
+	state, err := c.readChannels(ctx, heir, heir)
+	for _, applied := range reconcile.SelectInheritedCredits(heir, state) {
+		audit, auditErr := c.auditChannel(ctx, applied.ID)
+		if err = cmp.Or(err, auditErr); err == nil && audit.loss == nil {
+			err = reconcile.CheckInheritedCredits(heir, applied, audit.cut)
+		}
+	}
+	return err
 }
 
 // listLosses returns the channel's loss, or else those of its heirs, which follow its repair.

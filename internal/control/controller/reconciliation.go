@@ -59,7 +59,7 @@ func (t *task) reconcileShard(ctx context.Context) error {
 		}
 		if loss := findLoss(report.Losses, destination); err == nil && t.request.Repair && (loss != nil || audit.outbound.Stop == channel.StopFenced || audit.awaitsReceipt) {
 			err = t.repairChannel(ctx, id, audit, cmp.Or(loss, new(adminapi.ChannelLoss)))
-			hasRepairedHeir = hasRepairedHeir || audit.hasHeirs
+			hasRepairedHeir = hasRepairedHeir || len(audit.cut.HeirRanges) > 0
 		}
 		if err == nil {
 			report.Add(audit.totals)
@@ -67,6 +67,11 @@ func (t *task) reconcileShard(ctx context.Context) error {
 		}
 		if t.publishReconciliation(report); err != nil {
 			failures = append(failures, fmt.Errorf("channel=%s: %w", id, err))
+		}
+	}
+	if shards[t.step.Shard].Layout.Split != nil {
+		if err := t.checkInheritedCredits(ctx, t.step.Shard); err != nil {
+			failures = append(failures, err)
 		}
 	}
 	if err := t.checkSharedHistory(ctx, shards); err != nil {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -34,6 +35,21 @@ func ListHeirLosses(id channel.ID, cut Cut, sources map[int]int, readState func(
 		}
 	}
 	return losses, nil
+}
+
+// CheckInheritedCredits returns an error if the heir has applied credits of applied that both ends of their channel have lost since.
+// cut must show no loss. Only the heir then has them, and it keeps no journal from which to restore their debits.
+func CheckInheritedCredits(heir int, applied channel.HeirRange, cut Cut) error {
+	if required := cut.HeirRanges.Find(applied); required.Last < applied.Last {
+		return fmt.Errorf("shard=%d has credits from the entries after number=%d up to number=%d of channel=%s, which forced failovers have since taken from both of its ends; "+
+			"those payments may lack their debits, or be credited twice; restore the shards to one time", heir, max(required.Last, applied.After), applied.Last, applied.ID)
+	}
+	return nil
+}
+
+// SelectInheritedCredits returns the ranges of credits that shard, whose state is given, has applied as an heir.
+func SelectInheritedCredits(shard int, state channel.State) channel.HeirRanges {
+	return slices.DeleteFunc(slices.Clone(state.HeirRanges), func(r channel.HeirRange) bool { return !r.IsCredit || r.GetShard() == shard })
 }
 
 // selectHeirRanges returns the ranges with entries that shard, whose state is given, requires for its end of the channel id.

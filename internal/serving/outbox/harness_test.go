@@ -256,13 +256,16 @@ func (c *cluster) repairChannel(source, destination int) (overdrafts []string) {
 	return overdrafts
 }
 
+func (c *cluster) readCut(id channel.ID) reconcile.Cut {
+	return reconcile.NewCut(id, [3]channel.State{c.readChannels(id.Source), c.readChannels(id.Destination), c.readChannels(id.Source)})
+}
+
 func (c *cluster) listHeirLosses(id channel.ID) []reconcile.HeirLoss {
 	sources := map[int]int{}
 	for child := shardCount; child < len(c.shards); child++ {
 		sources[child] = c.ownerships[child].FindFork(child).Source
 	}
-	cut := reconcile.NewCut(id, [3]channel.State{c.readChannels(id.Source), c.readChannels(id.Destination), c.readChannels(id.Source)})
-	losses, err := reconcile.ListHeirLosses(id, cut, sources, func(heir int) (channel.State, error) { return c.readChannels(heir), nil })
+	losses, err := reconcile.ListHeirLosses(id, c.readCut(id), sources, func(heir int) (channel.State, error) { return c.readChannels(heir), nil })
 	if err != nil {
 		c.Fatal(err)
 	}

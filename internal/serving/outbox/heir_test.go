@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/serving/command"
 )
@@ -56,6 +57,9 @@ func TestRepairOfChildIsRepeatedAfterItsSecondForcedFailover(t *testing.T) {
 				c.run(time.Second)
 				c.expectBalances(71, 100, 125, 104)
 				c.expectNothingInTransit()
+				if err := c.checkInheritedCredits(len(c.shards) - 1); err != nil {
+					t.Error(err)
+				}
 			})
 		}
 	}
@@ -78,4 +82,31 @@ func TestHeirRefusesBatchAfterOneThatItHasLost(t *testing.T) {
 	}
 	c.repairAll(allShards)
 	c.expectBalances(70, 100, 126, 104)
+}
+
+func (c *cluster) checkInheritedCredits(heir int) (err error) {
+	for _, applied := range reconcile.SelectInheritedCredits(heir, c.readChannels(heir)) {
+		err = errors.Join(err, reconcile.CheckInheritedCredits(heir, applied, c.readCut(applied.ID)))
+	}
+	return err
+}
+
+// loseBothEndsAfterRepair leaves shard 3 with the only trace of the payments from {0}.
+func (c *cluster) loseBothEndsAfterRepair() {
+	forcePayerFailover := c.saveShard(0)
+	c.loseFork("{1}")
+	forceSourceFailover := c.saveShard(1)
+	c.repairAll(allShards)
+	forcePayerFailover()
+	forceSourceFailover()
+	c.repairAll(allShards)
+}
+
+func TestAuditReportsCreditsThatOnlyAnHeirHas(t *testing.T) {
+	c := newCluster(t)
+	c.loseBothEndsAfterRepair()
+	const expected = "shard=3 has credits from the entries after number=0 up to number=2 of channel=0->1"
+	if err := c.checkInheritedCredits(3); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error=%v, expected %q", err, expected)
+	}
 }

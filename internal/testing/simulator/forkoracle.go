@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -77,14 +76,11 @@ func (sp *splitter) inheritCommit(position gtid.Position) {
 		}
 	}
 	if last := inherited.getLastCommitted(); checker.findAncestor(position, last.Sequence) != last {
-		if sp.child.isCanceledChild() && fork.Sequence == 0 {
-			return
+		// A forced failover of the source has committed what its old voters had discarded. checkGap compares the sides' final histories.
+		if !sp.child.hasForcedFailover() && !sp.isGapAllowed() && (sp.getState().CancelReason == "" && !sp.child.isCanceledChild() || fork.Sequence > 0) {
+			sp.source.failf("H8", "frame=%s replaces frames that the child of split=%s has inherited, without a forced failover of the child or --allow-unshared", position, sp.request.ID)
 		}
-		if sp.child.hasForcedFailover() || sp.isGapAllowed() || sp.getState().CancelReason != "" {
-			sp.statistics[fmt.Sprint("two_histories_", sp.child.hasForcedFailover(), sp.isGapAllowed(), sp.getState().CancelReason != "")]++
-			return
-		}
-		sp.source.failf("H8", "frame=%s replaces frames that the child of split=%s has inherited, without a forced failover of the child or --allow-unshared", position, sp.request.ID) // Its forced failover has committed what its old voters had discarded.
+		return
 	}
 	checker.commit("source", position)
 	if fork.Sequence == 0 {
