@@ -62,7 +62,11 @@ func (h *Host) serveJournal(request *http.Request) (batches []channel.Batch, err
 		return nil, err
 	}
 	err = h.readLinearizably(request.Context(), func(reader storage.Reader) (err error) {
-		batches, err = command.ReadJournal(reader, entries.ID, entries.IsInbound, entries.After, maxJournalPageSize)
+		if entries.Heir != 0 {
+			batches, err = command.ReadInheritedJournal(reader, entries.ID, entries.After, maxJournalPageSize)
+		} else {
+			batches, err = command.ReadJournal(reader, entries.ID, entries.IsInbound, entries.After, maxJournalPageSize)
+		}
 		return err
 	})
 	if errors.Is(err, command.ErrJournalExpired) {

@@ -1,10 +1,11 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -82,24 +83,24 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 		}
 	}
 	result.totals, result.loss, err = audit.Finish()
-	if result.cut = cut; err == nil && len(cut.HeirRanges) > 0 {
+	if result.cut = cut; err == nil && result.loss == nil {
 		result.heirLosses, err = c.listHeirLosses(ctx, id, cut)
 	}
 	return result, err
 }
 
 func (c *controller) listHeirLosses(ctx context.Context, id channel.ID, cut reconcile.Cut) ([]reconcile.HeirLoss, error) {
-	shards, err := c.fleet.readAll(ctx)
-	if err != nil {
-		return nil, err
+	shards := c.fleet.getLatest()
+	family := reconcile.Family{
+		DestinationEpoch: shards[id.Destination].Record.Epoch,
+		ReadState:        func(heir int) (channel.State, error) { return c.readChannels(ctx, heir, id.Source) },
 	}
-	sources := map[int]int{}
-	for child, stored := range shards {
-		if stored.Layout.Split != nil {
-			sources[child] = stored.Layout.Split.Source
+	for _, child := range slices.Sorted(maps.Keys(shards)) {
+		if state := shards[child].Layout.Split; state != nil && state.Fork != nil {
+			family.Splits = append(family.Splits, state.Split)
 		}
 	}
-	losses, err := reconcile.ListHeirLosses(id, cut, sources, func(heir int) (channel.State, error) { return c.readChannels(ctx, heir, id.Source) })
+	losses, err := family.ListHeirLosses(id, cut)
 	for index := range losses {
 		loss := &losses[index].Loss
 		for unread := loss.Range; !unread.IsEmpty() && err == nil; {
@@ -109,18 +110,6 @@ func (c *controller) listHeirLosses(ctx context.Context, id channel.ID, cut reco
 		}
 	}
 	return losses, err
-}
-
-// checkInheritedCredits applies reconcile.CheckInheritedCredits to the shard heir. A channel with a loss has its own report.
-func (c *controller) checkInheritedCredits(ctx context.Context, heir int) error {
-	state, err := c.readChannels(ctx, heir, heir)
-	for _, applied := range reconcile.SelectInheritedCredits(heir, state) {
-		audit, auditErr := c.auditChannel(ctx, applied.ID)
-		if err = cmp.Or(err, auditErr); err == nil && audit.loss == nil {
-			err = reconcile.CheckInheritedCredits(heir, applied, audit.cut)
-		}
-	}
-	return err
 }
 
 // listLosses returns the channel's loss, or else those of its heirs, which follow its repair.

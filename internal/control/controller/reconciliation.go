@@ -69,11 +69,6 @@ func (t *task) reconcileShard(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("channel=%s: %w", id, err))
 		}
 	}
-	if shards[t.step.Shard].Layout.Split != nil {
-		if err := t.checkInheritedCredits(ctx, t.step.Shard); err != nil {
-			failures = append(failures, err)
-		}
-	}
 	if err := t.checkSharedHistory(ctx, shards); err != nil {
 		failures = append([]error{err}, failures...) // JoinErrors keeps only the first ones.
 	}
@@ -104,7 +99,7 @@ func (a *channelAudit) checkHealth() error {
 		return fmt.Errorf("%d payments have lost their %s; run `cascade reconcile --repair`", a.loss.Count, a.loss.Half)
 	case len(a.heirLosses) > 0:
 		lost := a.heirLosses[0]
-		return fmt.Errorf("shard=%d lacks its %ss of the entries after number=%d, from before its split; run `cascade reconcile --repair`", lost.Heir, lost.Half, lost.After)
+		return fmt.Errorf("shard=%d lacks its %ss of the entries after number=%d, from before a split; run `cascade reconcile --repair`", lost.Shard, lost.Half, lost.After)
 	case stop == channel.StopFenced:
 		return errors.New("the destination has heard from a later epoch of the source; run `cascade reconcile --repair`")
 	case stop == channel.StopDiverged:
@@ -121,7 +116,7 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 			err = t.applyRepairs(ctx, audit.loss.GetLoser(), *audit.loss, nil, report)
 		case len(audit.heirLosses) > 0:
 			lost := audit.heirLosses[0]
-			err = t.applyRepairs(ctx, lost.Heir, lost.Loss, &lost.Required, report)
+			err = t.applyRepairs(ctx, lost.Shard, lost.Loss, lost.Required, report)
 		case audit.outbound.Stop == channel.StopFenced:
 			_, err = t.sendRepair(ctx, id.Destination, nodeapi.RepairRequest{ID: id, Half: reconcile.HalfCredit})
 		case audit.outbound.Stop == channel.StopDiverged && audit.awaitsReceipt: // The source has not seen the repair yet.

@@ -91,11 +91,11 @@ func NewAudit(id channel.ID, cut Cut) *Audit {
 	if isInbound {
 		a.current, a.target = a.target, a.current
 	}
-	a.journal = Range{id, isInbound, a.current.position.Number, a.target.position.Number}
+	a.journal = Range{ID: id, IsInbound: isInbound, After: a.current.position.Number, Last: a.target.position.Number}
 	// A forced failover may have committed entries that never left the source, in place of those that did.
 	a.unsettled = Loss{Half: HalfDebit, Range: a.journal}
 	if a.hasOtherEntries = isInbound && cut.Later.Stop == channel.StopDiverged; applied.Number > sent.Number {
-		a.loss = Loss{Half: HalfDebit, Range: Range{id, true, sent.Number, applied.Number}}
+		a.loss = Loss{Half: HalfDebit, Range: Range{ID: id, IsInbound: true, After: sent.Number, Last: applied.Number}}
 	} else if cut.Earlier.Settled.Number > applied.Number && !isInbound {
 		a.loss = Loss{Half: HalfCredit, Range: a.journal}
 	}
@@ -145,7 +145,7 @@ func (a *Audit) Finish() (Totals, *Loss, error) {
 		// A forced failover may have kept a deposed primary's decisions. A replay overrules them.
 		confirmed, settled := a.cut.Inbound.Confirmed, a.cut.Later.Settled.Number
 		if confirmed < min(settled, a.cut.Inbound.Applied.Number) {
-			return Totals{}, &Loss{Half: HalfCredit, Range: Range{a.journal.ID, false, confirmed, settled}, Count: settled - confirmed}, nil
+			return Totals{}, &Loss{Half: HalfCredit, Range: Range{ID: a.journal.ID, After: confirmed, Last: settled}, Count: settled - confirmed}, nil
 		}
 		return Totals{}, nil, fmt.Errorf("%w: they have rejected different entries up to number=%d", ErrDiverged, target.position.Number)
 	}

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/cascade/internal/model/channel"
@@ -25,6 +26,8 @@ type Range struct {
 	IsInbound bool   `json:"inbound"`
 	After     uint64 `json:"after"`
 	Last      uint64 `json:"last"`
+	// Heir, unless 0, selects the journal of that heir of the destination instead.
+	Heir int `json:"heir,omitempty"`
 }
 
 // IsEmpty reports whether the range has no entry.
@@ -33,7 +36,7 @@ func (r *Range) IsEmpty() bool { return r.After >= r.Last }
 // GetShard returns the shard that holds the journal.
 func (r *Range) GetShard() int {
 	if r.IsInbound {
-		return r.Destination
+		return cmp.Or(r.Heir, r.Destination)
 	}
 	return r.Source
 }

@@ -46,7 +46,7 @@ const (
 	StopLostCredits Stop = "lost_credits"
 	// StopDiverged means that the ends have different entries, or different outcomes, under one number.
 	StopDiverged Stop = "diverged"
-	// StopFenced means that the destination has heard from a later epoch of the source.
+	// StopFenced means that the destination has heard from a later epoch of the source, or lacks entries that its heir has.
 	StopFenced Stop = "fenced"
 	// StopImposedSplit means that the source is the child of an imposed fork, and awaits the repair of its own source's channels. No head stores it.
 	StopImposedSplit Stop = "imposed_split"

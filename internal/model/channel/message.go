@@ -53,7 +53,7 @@ type Receipt struct {
 	Header
 	// Refusal, unless empty, says why the other fields are not set.
 	Refusal string
-	// IsFenced says that the delivery was ignored, because a later epoch of the source has delivered.
+	// IsFenced says that the delivery was ignored, because a later epoch of the source has delivered, or an heir has entries that this end lacks.
 	IsFenced bool
 	// AwaitsSource says that the destination has StopImposedSplit, which only a delivery of this channel can end.
 	AwaitsSource bool `cbor:",omitempty"`
@@ -67,6 +67,8 @@ type Receipt struct {
 	InheritedBlocked []InheritedEntry `cbor:",omitempty"`
 	// Splits holds the slots that the destination has given to each child, if a rejection has ReasonMoved.
 	Splits map[int]hashslot.Ranges `cbor:",omitempty"`
+	// HeirCredits has the ranges of the channels to the source that the destination has applied as its heir.
+	HeirCredits HeirRanges `cbor:",omitempty"`
 	// CreditedAt follows every other credit up to Applied.
 	CreditedAt gtid.GTID
 	// ReplayedAt is State.ReplayedAt if the delivery had no entries.

@@ -61,6 +61,11 @@ type Fork struct {
 	IsImposed bool `json:"is_imposed,omitempty"`
 }
 
+// MayHaveLostRepair reports whether the source, in sourceEpoch, has had two recoveries since s began. The first may have imposed the fork.
+func (s Split) MayHaveLostRepair(sourceEpoch gtid.Epoch) bool {
+	return sourceEpoch.Generation() > s.ChildEpoch.Generation()
+}
+
 // Phase says how far a node of a child shard has come.
 type Phase string
 

@@ -29,8 +29,12 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		if err != nil {
 			return err
 		}
+		isBehindHeir, refusal := e.checkHeirs(&head)
+		if result.Err = refusal; refusal != nil {
+			return nil
+		}
 		// The primary of an earlier epoch may hold entries that a forced failover has removed from its shard.
-		stored, isFenced := head, delivery.SourceEpoch < head.SourceEpoch
+		stored, isFenced := head, isBehindHeir || delivery.SourceEpoch < head.SourceEpoch
 		if !isFenced {
 			head.SourceEpoch = delivery.SourceEpoch
 		}
@@ -177,6 +181,9 @@ func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (re
 	}
 	if err == nil && e.primary.getSplits().isChild(max(head.Source, head.Destination)) {
 		receipt.InheritedBlocked, err = e.listInheritedBlocked(head.ID)
+	}
+	if err == nil {
+		receipt.HeirCredits, err = e.listHeirCredits(head.Source)
 	}
 	receipt.CreditedAt = e.getLatestGTID()
 	return receipt, err

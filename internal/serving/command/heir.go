@@ -118,7 +118,9 @@ func (e *execution) inheritCredits(id channel.ID, batch channel.Batch) error {
 	}
 	creditedTotal := head.CreditedTotal
 	err = e.overruleOutcomes(&head, batch)
-	batch = batch.SkipTo(head.Applied.Number)
+	if batch = batch.SkipTo(head.Applied.Number); len(batch.Entries) > 0 {
+		head.Journal = e.putJournal(reservedInherited, id, batch, batch.GetEnd().Number, head.Journal, 0)
+	}
 	for entry, encoded := range batch.Entries.List() {
 		batch.Previous = batch.Previous.Advance(entry, encoded)
 		head.Applied = batch.Previous

@@ -75,16 +75,7 @@ func readJournalBatch(reader Reader, kind byte, id channel.ID, last uint64, time
 // maxSize bytes. reader must show one state throughout.
 func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, maxSize int) ([]channel.Batch, error) {
 	if isInbound {
-		head, err := readInbound(reader, id)
-		if err != nil {
-			return nil, err
-		}
-		batches, err := walkJournal(reader, reservedInbound, id, head.Applied.Number, head.Journal, after, head.Applied.Number, maxSize)
-		for index := 0; index < len(batches) && err == nil; index++ { // A replay may have overruled the batches' own.
-			_, end := batches[index].CutAfter(head.Applied.Number)
-			batches[index].Rejected, err = readRejections(reader, id, batches[index].Previous.Number, end.Number)
-		}
-		return batches, err
+		return readInboundJournal(reader, reservedInbound, id, after, maxSize)
 	}
 	head, err := readOutbound(reader, id)
 	if err := cmp.Or(err, readSentPosition(reader, &head)); err != nil || after >= head.Settled.Number {
@@ -98,6 +89,24 @@ func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, max
 		}
 	}
 	return batches[:count], err
+}
+
+// ReadInheritedJournal is ReadJournal for the entries of an ancestor's inbound end that an heir has applied.
+func ReadInheritedJournal(reader Reader, id channel.ID, after uint64, maxSize int) ([]channel.Batch, error) {
+	return readInboundJournal(reader, reservedInherited, id, after, maxSize)
+}
+
+func readInboundJournal(reader Reader, kind byte, id channel.ID, after uint64, maxSize int) ([]channel.Batch, error) {
+	head, err := readInbound(reader, id)
+	if err != nil {
+		return nil, err
+	}
+	batches, err := walkJournal(reader, kind, id, head.Applied.Number, head.Journal, after, head.Applied.Number, maxSize)
+	for index := 0; index < len(batches) && err == nil; index++ { // A replay may have overruled the batches' own.
+		_, end := batches[index].CutAfter(head.Applied.Number)
+		batches[index].Rejected, err = readRejections(reader, id, batches[index].Previous.Number, end.Number)
+	}
+	return batches, err
 }
 
 // completeBatch adds memos and rejections to the source's batch, which it ends once it has maxSize bytes.

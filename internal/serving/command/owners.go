@@ -24,6 +24,8 @@ type splitState struct {
 	knowsAllDestinations bool
 	// isTakeoverDone says that every inherited entry is taken over.
 	isTakeoverDone bool
+	// heirCredits has the last Receipt.HeirCredits of each shard that has answered this epoch.
+	heirCredits map[int]channel.HeirRanges
 	// isRepaired and hasAgreedEverywhere cache the final results of findUnrepairedFork and checkAgreement.
 	isRepaired, hasAgreedEverywhere bool
 }

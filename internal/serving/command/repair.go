@@ -75,7 +75,7 @@ func (e *execution) replayOutcome(head *channel.Inbound, number uint64, entry *c
 		return e.addHeldTotal(uint64(entry.Amount))
 	}
 	isPosted, err := e.forceCredit(head, number, entry)
-	if isPosted && head.Destination != e.primary.Shard { // An heir has no journal from which the feed could take it.
+	if isPosted && head.Destination != e.primary.Shard { // The feed does not read an heir's journal.
 		return cmp.Or(err, e.putStep(reservedCredit, paymentRoute{head.ID, number}, entry, paymentOK))
 	}
 	return err

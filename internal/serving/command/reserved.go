@@ -28,6 +28,8 @@ const (
 	reservedCredit   = 'c'
 	reservedReversal = 'v'
 	reservedDebit    = 'd'
+	// reservedInherited is reservedInbound on an heir, whose credits have their own records.
+	reservedInherited = 'e'
 
 	// See hold.go, statementlog.go and import.go.
 	reservedHoldEnd = 'h'

@@ -29,6 +29,7 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 		isEarly := len(head.unflushed.Entries) > 0 && receipt.Applied.Number > head.unflushed.Previous.Number
 		// Only the present epoch's delivery has fenced the earlier primaries.
 		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" && !isEarly {
+			e.primary.observeHeirCredits(&receipt)
 			err = e.settleReceipt(&head.Outbound, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
 		}
 		result.Heads, result.CededSlots = append(result.Heads, head.Outbound), e.primary.getSplits().cededSlots

@@ -256,16 +256,15 @@ func (c *cluster) repairChannel(source, destination int) (overdrafts []string) {
 	return overdrafts
 }
 
-func (c *cluster) readCut(id channel.ID) reconcile.Cut {
-	return reconcile.NewCut(id, [3]channel.State{c.readChannels(id.Source), c.readChannels(id.Destination), c.readChannels(id.Source)})
-}
-
 func (c *cluster) listHeirLosses(id channel.ID) []reconcile.HeirLoss {
-	sources := map[int]int{}
-	for child := shardCount; child < len(c.shards); child++ {
-		sources[child] = c.ownerships[child].FindFork(child).Source
+	family := reconcile.Family{
+		DestinationEpoch: c.shards[id.Destination].store.Next.Epoch,
+		ReadState:        func(heir int) (channel.State, error) { return c.readChannels(heir), nil },
 	}
-	losses, err := reconcile.ListHeirLosses(id, c.readCut(id), sources, func(heir int) (channel.State, error) { return c.readChannels(heir), nil })
+	for child := shardCount; child < len(c.shards); child++ {
+		family.Splits = append(family.Splits, c.ownerships[child].FindFork(child).Split)
+	}
+	losses, err := family.ListHeirLosses(id, reconcile.NewCut(id, [3]channel.State{c.readChannels(id.Source), c.readChannels(id.Destination), c.readChannels(id.Source)}))
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -275,12 +274,19 @@ func (c *cluster) listHeirLosses(id channel.ID) []reconcile.HeirLoss {
 // repairHeirs applies each batch twice.
 func (c *cluster) repairHeirs(id channel.ID) {
 	for _, lost := range c.listHeirLosses(id) {
-		newCall := func(_ channel.ID, batch channel.Batch) (*command.Call, error) {
-			return command.NewHeirRepairCall(lost.Required, batch)
+		batches, newCall := c.readJournal(id.Destination, id, lost.After), func(_ channel.ID, batch channel.Batch) (*command.Call, error) {
+			return command.NewHeirRepairCall(*lost.Required, batch)
 		}
-		for _, batch := range c.readJournal(id.Destination, id, lost.After) {
-			c.commitRepair(lost.Heir, newCall, id, batch)
-			c.commitRepair(lost.Heir, newCall, id, batch)
+		if lost.Required == nil {
+			var err error
+			if batches, err = command.ReadInheritedJournal(c.shards[lost.Heir].store, id, lost.After, math.MaxInt); err != nil {
+				c.Fatal(err)
+			}
+			newCall = command.NewReplayCall
+		}
+		for _, batch := range batches {
+			c.commitRepair(lost.Shard, newCall, id, batch)
+			c.commitRepair(lost.Shard, newCall, id, batch)
 		}
 	}
 }

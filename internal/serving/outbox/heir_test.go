@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/serving/command"
 )
@@ -57,9 +56,6 @@ func TestRepairOfChildIsRepeatedAfterItsSecondForcedFailover(t *testing.T) {
 				c.run(time.Second)
 				c.expectBalances(71, 100, 125, 104)
 				c.expectNothingInTransit()
-				if err := c.checkInheritedCredits(len(c.shards) - 1); err != nil {
-					t.Error(err)
-				}
 			})
 		}
 	}
@@ -73,7 +69,7 @@ func TestHeirRefusesBatchAfterOneThatItHasLost(t *testing.T) {
 	c.repairChannel(0, 1)
 	forceFailover()
 	lost := c.listHeirLosses(id)[0]
-	call, err := command.NewHeirRepairCall(lost.Required, c.readJournal(1, id, lost.After+1)[0])
+	call, err := command.NewHeirRepairCall(*lost.Required, c.readJournal(1, id, lost.After+1)[0])
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,29 +80,42 @@ func TestHeirRefusesBatchAfterOneThatItHasLost(t *testing.T) {
 	c.expectBalances(70, 100, 126, 104)
 }
 
-func (c *cluster) checkInheritedCredits(heir int) (err error) {
-	for _, applied := range reconcile.SelectInheritedCredits(heir, c.readChannels(heir)) {
-		err = errors.Join(err, reconcile.CheckInheritedCredits(heir, applied, c.readCut(applied.ID)))
-	}
-	return err
-}
-
-// loseBothEndsAfterRepair leaves shard 3 with the only trace of the payments from {0}.
-func (c *cluster) loseBothEndsAfterRepair() {
-	forcePayerFailover := c.saveShard(0)
-	c.loseFork("{1}")
-	forceSourceFailover := c.saveShard(1)
-	c.repairAll(allShards)
-	forcePayerFailover()
-	forceSourceFailover()
-	c.repairAll(allShards)
-}
-
-func TestAuditReportsCreditsThatOnlyAnHeirHas(t *testing.T) {
-	c := newCluster(t)
-	c.loseBothEndsAfterRepair()
-	const expected = "shard=3 has credits from the entries after number=0 up to number=2 of channel=0->1"
-	if err := c.checkInheritedCredits(3); err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error=%v, expected %q", err, expected)
+// After the repair, the source loses it, and the payer's shard loses its debits or only their settlement. The last heir is slow to answer.
+func TestCreditsThatOnlyAnHeirHasArePaidOnce(t *testing.T) {
+	t.Parallel()
+	for index := range 4 {
+		keepsDebit, splitTags := index%2 == 1, []string{"{1}", "{1}"}[:1+index/2]
+		t.Run(fmt.Sprintf("keeps_debit=%t %s", keepsDebit, splitTags), func(t *testing.T) {
+			c := newCluster(t)
+			forceFailovers, losePayment := c.saveUnsplitShard(1), c.saveShard(0)
+			c.isLost = dropTo(1)
+			if c.expect("TRANSFER {0}p {0}a {1}a 10", "*2 pending @0"); keepsDebit {
+				losePayment = c.saveShard(0)
+			}
+			c.isLost = nil
+			c.run(5 * time.Second)
+			c.split(splitTags...)
+			c.publishSplits()
+			forceFailovers()
+			heir, secondFailovers := len(c.shards)-1, []func(){losePayment, c.saveShard(1)}
+			if heir > 3 {
+				secondFailovers = append(secondFailovers, c.saveShard(3))
+			}
+			c.repairAll(allShards)
+			for _, forceFailover := range secondFailovers {
+				forceFailover()
+			}
+			for _, c.isLost = range []func(channel.Delivery) bool{func(d channel.Delivery) bool { return d.Source == 1 && d.Destination == heir }, nil} {
+				c.run(15 * time.Second)
+				c.send("TRANSFER {0}p {0}a {1}a 10")
+				c.expect("GET {1}a", "110")
+			}
+			c.repairAll(allShards)
+			c.expect("TRANSFER {0}p {0}a {1}a 10", "*3 duplicate ...")
+			c.expect("TRANSFER {0}q {0}a {1}a 1", "*3 ok ...")
+			c.run(time.Second)
+			c.expectBalances(89, 100, 111, 100)
+			c.expectNothingInTransit()
+		})
 	}
 }

@@ -108,21 +108,24 @@ func (c *cluster) repairChannel(id channel.ID, loss *reconcile.Loss) error {
 }
 
 func (c *cluster) reconcileHeirs(id channel.ID, cut reconcile.Cut, shouldRepair bool) (lossCount int, err error) {
-	sources := map[int]int{}
+	family := reconcile.Family{DestinationEpoch: c.shards[id.Destination].store.record.Epoch, ReadState: c.readChannels}
 	for _, sp := range c.splits {
 		if sp.getState().Fork != nil {
-			sources[sp.request.Child] = sp.request.Source
+			family.Splits = append(family.Splits, sp.request)
 		}
 	}
-	losses, err := reconcile.ListHeirLosses(id, cut, sources, c.readChannels)
+	losses, err := family.ListHeirLosses(id, cut)
 	for index := 0; index < len(losses) && err == nil && shouldRepair; index++ {
 		lost := losses[index]
-		c.statistics["repair_by_heirs"]++
-		if c.shards[lost.Heir].clusterShard.hasLostRepair {
+		if lost.Required == nil {
+			c.statistics["repair_from_heir"]++
+			return 1, c.repairChannel(id, &lost.Loss)
+		}
+		if c.statistics["repair_by_heirs"]++; c.shards[lost.Shard].clusterShard.hasLostRepair {
 			c.statistics["repeated_repair_by_heirs"]++
 		}
-		err = c.applyRepairs(lost.Heir, func(batch channel.Batch) (*command.Call, error) {
-			return command.NewHeirRepairCall(lost.Required, batch)
+		err = c.applyRepairs(lost.Shard, func(batch channel.Batch) (*command.Call, error) {
+			return command.NewHeirRepairCall(*lost.Required, batch)
 		}, lost.Range)
 	}
 	return len(losses), err
@@ -179,6 +182,9 @@ func (c *cluster) readChannels(shardIndex int) (channel.State, error) {
 // readJournal reads a few entries at a time, from the state that the shard has committed last.
 func (c *cluster) readJournal(unread reconcile.Range) ([]channel.Batch, error) {
 	s := c.shards[unread.GetShard()]
+	if unread.Heir != 0 {
+		return command.ReadInheritedJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.After, 512)
+	}
 	batches, err := command.ReadJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.IsInbound, unread.After, 512)
 	if errors.Is(err, command.ErrJournalExpired) && c.payers.keepsJournals {
 		c.checkJournalExpiry(unread)

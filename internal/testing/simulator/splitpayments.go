@@ -82,8 +82,8 @@ func (sp *splitter) loseFork() {
 	sp.runFor(lag)
 	sides := []*simulation{sp.source, sp.child}
 	var lostSide *simulation // No node of it survives, so only the operator's consent to a gap recovers the other.
-	if sp.needsSurvivors && sp.drawChance(0.25) {
-		lostSide = drawElement(sp.random, sides...)
+	if sp.needsSurvivors && sp.drawChance(0.3) {
+		lostSide = drawElement(sp.random, sp.source, sp.child, sp.child, sp.child)
 	}
 	for _, n := range slices.Concat(sp.source.nodes, sp.child.nodes) {
 		if n.region == homeRegion || n.simulation == lostSide {
@@ -93,7 +93,7 @@ func (sp *splitter) loseFork() {
 	sp.runFor(2500 * time.Millisecond)
 	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true}
 	for attempt := range 3 {
-		request.AllowUnshared = lostSide != nil && attempt == 1
+		request.AllowUnshared = lostSide != nil && attempt > 0
 		for _, s := range sides {
 			if !s.isCanceledChild() {
 				s.controller.submitRecovery(request)
@@ -101,7 +101,7 @@ func (sp *splitter) loseFork() {
 			sp.runFor(time.Second)
 		}
 	}
-	if sp.needsSurvivors && lostSide == nil && sp.drawChance(0.7) {
+	if sp.needsSurvivors && lostSide == nil && sp.source.hasForcedFailover() && sp.child.hasForcedFailover() {
 		sp.loseRepair(drawElement(sp.random, sides[1:], sides[1:], sides[:1], sides))
 	}
 }
