@@ -22,6 +22,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Timeouts that a slow quorum can meet](slow-quorum.md)
 - [Failover timeouts that follow the successors' health](failover-timeouts.md)
 - [Splitting a shard by forking its log](split.md)
+- [Forced failovers around a fork](failovers-around-forks.md)
 - [The split as an operation](split-operation.md)
 - [Freeing the other side's data after a split](split-cleanup.md)
 - [Backups and change feeds across a split](split-backups-and-feeds.md)

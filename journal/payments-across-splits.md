@@ -40,8 +40,8 @@ controller sends it the same batches first. It would have debited a retry meanwh
 If the two sides keep *different* frames from before the fork, a payment between a moved and a kept slot is cut in two, and it is in no channel. Only the forced failover can prevent that, by giving both the same frames.
 `cascade reconcile` [reports the range](split.md#what-no-design-removes) where that has failed.
 
-The repair by heirs has an open fault. Once the source has its batch, its channel agrees, and nothing records that an heir has applied it too. If a second forced failover takes the heir back before that,
-the source reports its agreement again, and the heir resumes without the credit, as in `TestRepairOfChildIsRepeatedAfterItsSecondForcedFailover`. A fix needs the heir to compare its inherited ends with the source's first.
+The repair by heirs had a fault, which [a later design](failovers-around-forks.md) removes. Once the source had its batch, its channel agreed, and nothing recorded that an heir had applied it too. If a second forced failover took the heir back before that,
+the source reported its agreement again, and the heir resumed without the credit.
 
 | found by | fault | cause |
 |---|---|---|

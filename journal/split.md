@@ -49,6 +49,8 @@ Testers are models. After these fixes 1,200 seeds of `TestSplitSeeds`, with 2,14
 
 ## What no design removes
 
+This section was wrong about returning voters: [a later design](failovers-around-forks.md) replaces the voters of both sides at once. The detection below remains for `--allow-unshared`.
+
 If the only copies of frames from before the fork are on voters that an operator has confirmed as lost, the surviving side cannot know those frames. If those voters then start and continue the other side,
 the two sides disagree on the shared history. Waiting for them would make one shard's recovery depend on machines that may be gone, so the command warns, and asks for a forced failover of that side too.
 
