@@ -12,8 +12,8 @@ import (
 )
 
 // observeForks returns the view of the whole fleet, with shards in place of their last polls.
-func (c *controller) observeForks(ctx context.Context, shards []planner.Shard) planner.ForkView {
-	every := slices.DeleteFunc(c.observer.observe(ctx, c.fleet.getEvery(), monitorInterval), func(other planner.Shard) bool {
+func (c *controller) observeForks(ctx context.Context, stored fleet, shards []planner.Shard) planner.ForkView {
+	every := slices.DeleteFunc(c.observer.observe(ctx, stored, monitorInterval), func(other planner.Shard) bool {
 		return slices.ContainsFunc(shards, func(shard planner.Shard) bool { return shard.ID == other.ID })
 	})
 	return planner.NewForkView(append(every, shards...), c.Cluster.ShardCount)
@@ -31,7 +31,7 @@ func listRequestedIDs(request adminapi.Request, shards []planner.Shard) (ids []i
 
 // planRecoveries fills in the steps of a recovery, after the splits of the whole fleet have shown which shards have slots.
 func (c *controller) planRecoveries(ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard) error {
-	view, requestedIDs := c.observeForks(ctx, shards), listRequestedIDs(request, shards)
+	view, requestedIDs := c.observeForks(ctx, c.fleet.getEvery(), shards), listRequestedIDs(request, shards)
 	sources, partnerIDs := view.ChooseRecoverySources(request, requestedIDs)
 	maps.DeleteFunc(sources, func(id int, _ string) bool {
 		return !slices.ContainsFunc(shards, func(shard planner.Shard) bool { return shard.ID == id })

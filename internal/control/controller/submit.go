@@ -100,7 +100,7 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	}
 	shards := c.observeForRequest(ctx, request, stored, ids)
 	if isRecovery(request) && request.Shard != nil {
-		if _, partnerIDs := c.observeForks(ctx, shards).ChooseRecoverySources(request, ids); len(partnerIDs) > 0 {
+		if _, partnerIDs := c.observeForks(ctx, stored, shards).ChooseRecoverySources(request, ids); len(partnerIDs) > 0 {
 			shards = c.observeForRequest(ctx, request, stored, append(ids, partnerIDs...))
 		}
 	}
