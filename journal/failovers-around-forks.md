@@ -61,10 +61,14 @@ My first change only reported that, and could have reported it falsely, because 
 Asking after every imposed fork would make the source's channels depend on the child. The source cannot tell from its log that it has lost a repair, but its generation shows that it has been recovered twice, so it asks only then.
 It asks through receipts and not through the heir's deliveries, because a delivery carries a survey that can be a second old.
 
+Seed 20 of the new second failover found an older fault that needs no split. A repair restores a group from one credited leg, and releases the others. Those entries listed only the legs that the group still held,
+so a second loss restored a part of the `ATOMIC`: in `TestGroupIsRestoredWholeFromALegThatARepairHasReleased`, the first leg vanished. The group now keeps the restored entry's list.
+
 ## Tests
 
 `TestMoneyIsConservedIfVotersOfChildReturnAfterForcedFailoverOfSource`, `TestMoneyIsConservedIfOnlyTheSourceLosesFramesBeforeItsFork` and `TestRepairOfChildIsRepeatedAfterItsSecondForcedFailover` run on processes.
 The second was an expected failure that built the different ends by hand, below the planner. That state now needs `--allow-unshared`, so the test asserts the refusal, and the balances after the child has started.
 X16 has only `TestCreditsThatOnlyAnHeirHasArePaidOnce`, which runs the commands and dispatchers without replication.
 
+No seed ends early for a source with two histories any more. That needs a forced failover of the child, `--allow-unshared`, or a canceled copy, whose nodes the simulator then switches off.
 My first ledger for seeds with unshared frames failed 6 seeds by its own fault: it read the inherited frames of canceled children, and a shared frame once for each child.

@@ -17,7 +17,7 @@ import (
 // With the last answer, a rejection refunds every leg. Otherwise that releases them, and they can then only be credited. A
 // promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
 //
-//	progress: prefixGroup, group (8 bytes) -> is released, sequence of the debits, index and status of the first refused leg, then three lists of uvarints:
+//	progress: prefixGroup, group (8 bytes) -> is released, sequence of the debits, index and status of the first refused leg, restored legs (with their size), then three lists of uvarints:
 //	          awaited promises and awaited credits (source, destination, number, hash of payment_key), credit tokens (slot, shard, GTID)
 //	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
 //	age:      prefixGroupAge, sequence of the debits (8 bytes), group (8 bytes) -> nothing; it holds back expiry
@@ -29,6 +29,8 @@ type groupProgress struct {
 	refusal           legRefusal
 	promises, credits []awaitedEntry
 	creditTokens      []SlotToken
+	// restoredLegs is the Legs of a restored release. It lists them all, although the group no longer holds that one.
+	restoredLegs channel.Entries
 }
 
 // awaitedEntry is an unsettled entry of a group.
@@ -58,6 +60,7 @@ func (e *execution) putGroup(group uint64, progress groupProgress) {
 		value[0] = 1
 	}
 	value = appendUvarints(value, progress.debitedAt, uint64(progress.refusal.index), uint64(progress.refusal.status))
+	value = appendBytes(value, progress.restoredLegs)
 	for _, routes := range [][]awaitedEntry{progress.promises, progress.credits} {
 		value = appendUvarints(value, uint64(len(routes)))
 		for _, route := range routes {
@@ -81,6 +84,7 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 	input := decoder{remaining: encoded}
 	progress.isReleased, progress.debitedAt = input.readUvarint() == 1, input.readUvarint()
 	progress.refusal = legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
+	progress.restoredLegs = bytes.Clone(input.readBytes())
 	for _, routes := range []*[]awaitedEntry{&progress.promises, &progress.credits} {
 		for count := input.readUvarint(); count > 0 && input.err == nil; count-- {
 			*routes = append(*routes, awaitedEntry{input.readRoute(), input.readUvarint()})
@@ -269,6 +273,9 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 	for _, leg := range legs {
 		encodedLegs = leg.Append(encodedLegs)
 	}
+	if len(progress.restoredLegs) > 0 {
+		encodedLegs, progress.restoredLegs = progress.restoredLegs, nil
+	}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		if leg := &legs[index].Entry; heads[index] != nil {
 			leg.Legs, e.reservedSize = encodedLegs, e.reservedSize+len(encodedLegs)
@@ -309,6 +316,7 @@ func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHel
 	progress, _, err := e.readGroup(entry.Group)
 	// Every destination had promised, whatever one that has lost its promise answers now.
 	progress.credits, progress.promises, progress.refusal = append(progress.credits, newAwaitedEntry(route, entry)), nil, legRefusal{}
+	progress.restoredLegs = entry.Legs
 	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
 	e.putGroup(entry.Group, progress)
 	return true, cmp.Or(err, e.deleteLegs(legs[index:index+1]))

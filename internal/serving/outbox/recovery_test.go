@@ -265,6 +265,24 @@ func TestUndeliveredEntriesGiveWayToThoseOfTheDestination(t *testing.T) {
 	}
 }
 
+// A repair restores a group from its first leg, and releases the second. The source and the first payee then lose everything.
+func TestGroupIsRestoredWholeFromALegThatARepairHasReleased(t *testing.T) {
+	c, request := newCluster(t), formatAtomic("legs", "TRANSFER {0}l1 {0}a {1}a 1", "TRANSFER {0}l2 {0}a {2}a 2")
+	loseGroup, loseFirstCredit := c.saveShard(0), c.saveShard(1)
+	c.isLost = func(delivery channel.Delivery) bool { return delivery.Destination == 2 && delivery.Previous.Number > 0 }
+	c.send(request)
+	c.expectBalances(97, 100, 101, 100)
+	loseGroup()
+	c.isLost = nil
+	c.repairAll([]int{0, 1, 2})
+	c.expectBalances(97, 100, 101, 102)
+	loseGroup()
+	loseFirstCredit()
+	c.repairAll([]int{0, 1, 2})
+	c.expectBalances(97, 100, 101, 102)
+	c.expectNothingInTransit()
+}
+
 func TestGroupWithALostReleaseIsNotRefunded(t *testing.T) {
 	request := formatAtomic("legs", "TRANSFER {0}l1 {0}a {1}a 1", "TRANSFER {0}l2 {0}a {2}opened 2")
 	for _, isRejectedBeforeRepair := range []bool{true, false} {

@@ -77,7 +77,10 @@ func (sp *splitter) inheritCommit(position gtid.Position) {
 	}
 	if last := inherited.getLastCommitted(); checker.findAncestor(position, last.Sequence) != last {
 		// A forced failover of the source has committed what its old voters had discarded. checkGap compares the sides' final histories.
-		if !sp.child.hasForcedFailover() && !sp.isGapAllowed() && (sp.getState().CancelReason == "" && !sp.child.isCanceledChild() || fork.Sequence > 0) {
+		switch isCanceled := sp.getState().CancelReason != "" || sp.child.isCanceledChild(); {
+		case isCanceled && fork.Sequence == 0:
+			sp.stopChild() // It has no slots, and its checker has only one history to follow.
+		case !sp.child.hasForcedFailover() && !sp.isGapAllowed():
 			sp.source.failf("H8", "frame=%s replaces frames that the child of split=%s has inherited, without a forced failover of the child or --allow-unshared", position, sp.request.ID)
 		}
 		return

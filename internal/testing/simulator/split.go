@@ -301,12 +301,16 @@ func (sp *splitter) writeLayout(layout topology.Layout) {
 	switch {
 	case layout.Split.IsCanceled():
 		sp.recordCancellation()
-		sp.child.clients.isStopped = true
-		for _, n := range sp.child.nodes {
-			n.powerOffIndefinitely()
-		}
+		sp.stopChild()
 	case layout.Split.Fork != nil:
 		sp.recordPublication(*layout.Split.Fork)
+	}
+}
+
+func (sp *splitter) stopChild() {
+	sp.child.clients.isStopped = true
+	for _, n := range sp.child.nodes {
+		n.powerOffIndefinitely()
 	}
 }
 
