@@ -19,6 +19,15 @@ func (c *controller) observeForks(ctx context.Context, stored fleet, shards []pl
 	return planner.NewForkView(append(every, shards...), c.Cluster.ShardCount)
 }
 
+// addPartners returns shards, which has the one that request names, with those that must be recovered together with it.
+func (c *controller) addPartners(ctx context.Context, request adminapi.Request, stored fleet, shards []planner.Shard) []planner.Shard {
+	ids := listRequestedIDs(request, shards)
+	if _, partnerIDs := c.observeForks(ctx, stored, shards).ChooseRecoverySources(request, ids); len(partnerIDs) > 0 {
+		return c.observeForRequest(ctx, request, stored, append(ids, partnerIDs...))
+	}
+	return shards
+}
+
 // listRequestedIDs omits the shards that are only there as partners of the one that request names.
 func listRequestedIDs(request adminapi.Request, shards []planner.Shard) (ids []int) {
 	for _, shard := range shards {

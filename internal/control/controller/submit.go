@@ -42,6 +42,9 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 		}
 		var shards []planner.Shard
 		shards, err = c.observeRequestedShards(ctx, request, stored)
+		if err == nil && isRecovery(request) && request.Shard != nil {
+			shards = c.addPartners(ctx, request, stored, shards)
+		}
 		if err = cmp.Or(planner.CheckSplitConflict(request, shards, children), err); err == nil {
 			operation.Steps, err = c.planSteps(ctx, request, shards, stored)
 		}
@@ -98,13 +101,7 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	if err != nil {
 		return nil, err
 	}
-	shards := c.observeForRequest(ctx, request, stored, ids)
-	if isRecovery(request) && request.Shard != nil {
-		if _, partnerIDs := c.observeForks(ctx, stored, shards).ChooseRecoverySources(request, ids); len(partnerIDs) > 0 {
-			shards = c.observeForRequest(ctx, request, stored, append(ids, partnerIDs...))
-		}
-	}
-	return shards, nil
+	return c.observeForRequest(ctx, request, stored, ids), nil
 }
 
 func (c *controller) observeForRequest(ctx context.Context, request adminapi.Request, stored fleet, ids []int) []planner.Shard {
