@@ -133,7 +133,7 @@ func (v ForkView) compareEnds(request adminapi.Request, pair splitPair, sources 
 			"start more nodes of both, or stop node=%s if a later primary has discarded the end of its log; %w", ownEnd, pair.ownID, otherEnd, pair.otherID, sources[pair.ownID], ErrUnsharedEnds)
 	case !isKnown && v.needsPartner(pair, sources):
 		_, err := v.findShard(pair.otherID).previewRecovery(GetPartnerRequest(request))
-		return fmt.Errorf("shard=%d may keep other transactions from before its split than shard=%d; start a node that has the split, or let this command recover that shard too (%v); %w",
+		return fmt.Errorf("shard=%d may keep other transactions from before its split than shard=%d; start a node that has the split, or let this command recover that shard too (%w); %w",
 			pair.otherID, pair.ownID, cmp.Or(err, errors.New("repeat the command")), ErrUnsharedEnds)
 	}
 	return nil
