@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/cascade/internal/base/cpucache"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -26,13 +27,13 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 		c.remaining.first, c.isDone = batch.last+1, batch.last == c.remaining.last
 		c.collectSlots(slots, batch)
 		for _, slot := range c.slots {
-			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
+			cpucache.PrefetchSlice(c.view.table.arena[uint32(slot):], 2*cpucache.LineSize)
 		}
 		for _, slot := range c.slots {
 			if offset := c.view.findVisible(int(uint32(slot))); offset > 0 {
 				var write writeset.Write
 				size := write.Decode(c.view.table.arena[offset:])
-				prefetchBytes(write.Value, 4*cacheLineSize)
+				cpucache.PrefetchSlice(write.Value, 4*cpucache.LineSize)
 				if hash := c.hasher.hashKey(write.Key); batch.contains(hash) {
 					entries = insertSorted(entries, entry{hash, c.view.table.arena[offset : offset+size]})
 				}

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 
 	"example.com/cascade/internal/base/bulk"
+	"example.com/cascade/internal/base/cpucache"
 )
 
 const (
@@ -67,12 +68,23 @@ func (t *keyTable) get(hash uint32, key []byte) (written entry, ok bool) {
 	return written, found.hash != 0
 }
 
-// touchSlot reads the first slot that a lookup of hash probes.
-func (t *keyTable) touchSlot(hash uint32) int {
-	if len(t.slots) == 0 {
-		return 0
+// prefetchSlot starts loading the first slot that a lookup of hash probes.
+func (t *keyTable) prefetchSlot(hash uint32) {
+	if t.keyCount > 0 {
+		cpucache.Prefetch(&t.slots[hash&uint32(len(t.slots)-1)])
 	}
-	return int(t.slots[hash&uint32(len(t.slots)-1)].offset)
+}
+
+// prefetchRecord starts loading the first record with hash, and reports whether there is one.
+func (t *keyTable) prefetchRecord(hash uint32) bool {
+	mask := uint32(len(t.slots) - 1)
+	for index := hash & mask; t.keyCount > 0 && t.slots[index].hash != 0; index = (index + 1) & mask {
+		if t.slots[index].hash == hash {
+			cpucache.PrefetchSlice(t.records[t.slots[index].offset:], maxWarmValueSize)
+			return true
+		}
+	}
+	return false
 }
 
 // put copies key and written.
