@@ -46,6 +46,7 @@ type execution struct {
 	payer, payee            account
 	capturedHold            hold
 	tailBuffer, rootsBuffer []byte
+	packedID                packedID
 
 	hasWritten   bool
 	isInMulti    bool
