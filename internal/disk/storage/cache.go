@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"example.com/cascade/internal/base/cpucache"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/storage/offheap"
 	"example.com/cascade/internal/model/gtid"
@@ -156,8 +155,8 @@ func (c *cacheSegment) update(hash uint64, key, value []byte, isCacheable bool, 
 // prefetch starts loading the front of the set of hash into the CPU cache.
 func (c *cacheSegment) prefetch(hash uint64) {
 	set := unsafe.Pointer(c.getSet(hash))
-	for offset := 0; offset < 2*cpucache.LineSize; offset += cpucache.LineSize {
-		cpucache.PrefetchLine(unsafe.Add(set, offset))
+	for offset := 0; offset < 2*cacheLineSize; offset += cacheLineSize {
+		prefetchLine(unsafe.Add(set, offset))
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"unsafe"
 
 	"example.com/cascade/internal/base/bulk"
-	"example.com/cascade/internal/base/cpucache"
 	"example.com/cascade/internal/disk/storage/offheap"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
@@ -117,14 +116,14 @@ func (m *memtable) canHold(payloadSize int) bool {
 // prefetchSlot starts loading the slot for hash into the CPU cache.
 func (m *memtable) prefetchSlot(hash uint64) {
 	slots := *m.index.Load()
-	cpucache.PrefetchLine(unsafe.Pointer(&slots[slots.getHomeIndex(hash)]))
+	prefetchLine(unsafe.Pointer(&slots[slots.getHomeIndex(hash)]))
 }
 
 // prefetchWrite starts loading the write that findSlot will compare with.
 func (m *memtable) prefetchWrite(hash uint64) {
 	slots := *m.index.Load()
 	if slot := slots[slots.getHomeIndex(hash)].Load(); slot != 0 && slot&tagMask == hash&tagMask {
-		cpucache.PrefetchLine(unsafe.Pointer(&m.arena[uint32(slot)]))
+		prefetchLine(unsafe.Pointer(&m.arena[uint32(slot)]))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"example.com/cascade/internal/base/cpucache"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -27,13 +26,13 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 		c.remaining.first, c.isDone = batch.last+1, batch.last == c.remaining.last
 		c.collectSlots(slots, batch)
 		for _, slot := range c.slots {
-			cpucache.PrefetchSlice(c.view.table.arena[uint32(slot):], 2*cpucache.LineSize)
+			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
 		}
 		for _, slot := range c.slots {
 			if offset := c.view.findVisible(int(uint32(slot))); offset > 0 {
 				var write writeset.Write
 				size := write.Decode(c.view.table.arena[offset:])
-				cpucache.PrefetchSlice(write.Value, 4*cpucache.LineSize)
+				prefetchBytes(write.Value, 4*cacheLineSize)
 				if hash := c.hasher.hashKey(write.Key); batch.contains(hash) {
 					entries = insertSorted(entries, entry{hash, c.view.table.arena[offset : offset+size]})
 				}

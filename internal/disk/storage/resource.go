@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"example.com/cascade/internal/base/cpucache"
 )
 
 // resource counts the references to something that the garbage collector does
@@ -43,7 +41,7 @@ const stripeCount = 64
 // count, changed twice by every Get, would cost as much as the lookup.
 type stripedResource [stripeCount]struct {
 	resource
-	_ [cpucache.LineSize - unsafe.Sizeof(resource{})]byte
+	_ [cacheLineSize - unsafe.Sizeof(resource{})]byte
 }
 
 // stripeIndexes gives each processor its own stripe, most of the time.

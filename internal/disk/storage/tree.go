@@ -5,8 +5,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-
-	"example.com/cascade/internal/base/cpucache"
 )
 
 const (
@@ -133,7 +131,7 @@ func (n *node) iterateRuns(hash uint64, keys keyBounds) iter.Seq[*run] {
 func (n *node) prefetchFilters(hash uint64, keys keyBounds) {
 	for next := range n.iterateRuns(hash, keys) {
 		if next.summary != nil {
-			cpucache.PrefetchSlice(next.summary.filter.getBlock(next.getSuffix(hash))[:], filterBlockSize)
+			prefetchBytes(next.summary.filter.getBlock(next.getSuffix(hash))[:], filterBlockSize)
 		}
 	}
 }

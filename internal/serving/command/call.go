@@ -3,7 +3,6 @@ package command
 import (
 	"slices"
 
-	"example.com/cascade/internal/base/cpucache"
 	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -60,12 +59,18 @@ func (c *Call) Keys() [][]byte { return c.keys }
 // Slot returns the hash slot that all the call's keys but a to_key share, or NoSlot.
 func (c *Call) Slot() int { return c.slot }
 
-// PrefetchOperands starts loading what a TRANSFER's execution reads, other than the call itself and its keys, into the processor's cache.
-func (c *Call) PrefetchOperands() {
-	const maxTermsSize = 256
-	if cpucache.PrefetchSlice(c.operands, amountIndex); c.spec == transferSpec {
-		cpucache.PrefetchSlice(c.transfer.terms, maxTermsSize)
+// TouchMemory reads each cache line of the call that a TRANSFER's execution reads.
+// The result has no meaning, but the caller must keep it alive.
+func (c *Call) TouchMemory() int {
+	const cacheLineSize = 64
+	sum := c.size + len(c.keys) + int(c.flags) + int(c.transfer.amount) + len(c.Arguments[0]) + len(c.Arguments[len(c.Arguments)/2])
+	if terms := c.transfer.terms; c.spec == transferSpec {
+		for offset := 0; offset < len(terms); offset += cacheLineSize {
+			sum += int(terms[offset])
+		}
+		sum += int(terms[len(terms)-1])
 	}
+	return sum
 }
 
 // IsWrite reports whether the call may write.

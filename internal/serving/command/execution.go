@@ -46,7 +46,6 @@ type execution struct {
 	payer, payee            account
 	capturedHold            hold
 	tailBuffer, rootsBuffer []byte
-	packedID                packedID
 
 	hasWritten   bool
 	isInMulti    bool

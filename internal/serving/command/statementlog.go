@@ -2,6 +2,7 @@ package command
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"math/bits"
 	"slices"
 
@@ -28,7 +29,6 @@ const (
 	positionOffsetBits = 8
 	uuidTextSize       = 36
 	uuidSize           = 16
-	hexDigits          = "0123456789abcdef"
 )
 
 type lineKind uint8
@@ -87,16 +87,17 @@ func (e *execution) addLineAt(key []byte, target *account, kind lineKind, amount
 	if len(head.tail) > 0 {
 		elapsedMs = timeMs - head.lastTimeMs
 	}
+	var uuid [uuidSize]byte
 	packing := lineReference
 	if kind.isReference() {
-		packing, paymentKey = e.packedID.pack(paymentKey)
+		packing, paymentKey = packID(&uuid, paymentKey)
 	}
 	tail := binary.AppendVarint(binary.AppendUvarint(append(e.tailBuffer[:0], head.tail...), uint64(elapsedMs)<<lineKindBits|uint64(kind|packing)), amount)
 	if kind.isReference() {
 		tail = appendAccount(tail, paymentKey, key)
 	}
 	if packing != lineReference {
-		tail = append(tail, e.packedID.id[:]...)
+		tail = append(tail, uuid[:]...)
 	}
 	e.tailBuffer, head.tail, head.lastTimeMs = tail, tail, timeMs
 	if target.balance += amount; len(tail) > maxTailSize {
@@ -164,29 +165,15 @@ func appendStatementKey(buffer []byte, kind byte, key []byte, position uint64, t
 	return appendUUID(append(append(append(buffer, reservedPrefix...), kind), key...), uuid[:])
 }
 
+// uuidGroupSizes holds the number of bytes between the hyphens of a UUID.
+var uuidGroupSizes = [...]int{4, 2, 2, 2, 6}
+
 func appendUUID(buffer, uuid []byte) []byte {
-	buffer = append(buffer, "00000000-0000-0000-0000-000000000000"...)
-	text, id := (*[uuidTextSize]byte)(buffer[len(buffer)-uuidTextSize:]), (*[uuidSize]byte)(uuid)
-	for index, offset := range &uuidDigitOffsets {
-		text[offset], text[offset+1] = hexDigits[id[index]>>4], hexDigits[id[index]&0xf]
+	buffer = slices.Grow(buffer, uuidTextSize+1)
+	for _, size := range uuidGroupSizes {
+		buffer, uuid = append(hex.AppendEncode(buffer, uuid[:size]), '-'), uuid[size:]
 	}
-	return buffer
-}
-
-// packedID caches the last result of packID, because both lines of a payment need it.
-type packedID struct {
-	key        []byte
-	id         [uuidSize]byte
-	kind       lineKind
-	prefixSize int
-}
-
-func (p *packedID) pack(key []byte) (kind lineKind, prefix []byte) {
-	if string(p.key) != string(key) {
-		kind, prefix = packID(&p.id, key)
-		p.key, p.kind, p.prefixSize = append(p.key[:0], key...), kind, len(prefix)
-	}
-	return p.kind, key[:p.prefixSize]
+	return buffer[:len(buffer)-1]
 }
 
 // packID sets id to the bytes whose text ends key, if there are any, and returns the kind of that text and what precedes it.
@@ -218,7 +205,7 @@ var (
 // lowerHexValues holds the value of each lower-case hexadecimal digit, and 0xff for other bytes.
 var lowerHexValues = func() (values [256]byte) {
 	for character := range values {
-		values[character] = byte(slices.Index([]byte(hexDigits), byte(character)))
+		values[character] = byte(slices.Index([]byte("0123456789abcdef"), byte(character)))
 	}
 	return values
 }()

@@ -86,15 +86,12 @@ func (p *pipeline) executeGroup(group *Group) bool {
 	group.Replies.Buffer, group.Failures, group.readEpoch = slices.Grow(group.Replies.Buffer[:0], predictedSize), nil, 0
 	group.Tickets = group.Tickets[:0]
 	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
-	for index := -warmDistance; index < 0; index++ {
-		p.warmCache(group, index)
-	}
+	p.overlay.warmCache(group)
 	previous := p.last
 	for index := range group.requests {
 		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
 			return true
 		}
-		p.warmCache(group, index)
 		if !group.requests[index].isUncertain && group.precedesProposedWrite(index) {
 			group.addUnexecuted(group.requests[index].call, ReasonPrecedesWrite)
 		} else if !p.executeRequest(group, &group.requests[index]) {

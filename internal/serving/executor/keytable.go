@@ -8,13 +8,10 @@ import (
 	"math/bits"
 
 	"example.com/cascade/internal/base/bulk"
-	"example.com/cascade/internal/base/cpucache"
-	"example.com/cascade/internal/serving/command"
 )
 
 const (
-	minSlotCount      = 64
-	maxUnindexedCount = 16
+	minSlotCount = 64
 	// A record is the key's size, the value's size plus one (0 for a deletion), the key and the value.
 	recordHeaderSize = 8
 )
@@ -33,9 +30,6 @@ type keyTable struct {
 	keyCount int
 	// records is append-only until reset, so returned entries stay valid.
 	records []byte
-	// unindexed locates the newest records of reserved keys. The executor rarely reads those, and
-	// cannot prefetch their slots before it writes them, so they are indexed a few requests later.
-	unindexed []slot
 }
 
 type slot struct{ hash, offset uint32 }
@@ -66,9 +60,6 @@ func (t *keyTable) findSlot(hash uint32, key []byte) (*slot, entry) {
 }
 
 func (t *keyTable) get(hash uint32, key []byte) (written entry, ok bool) {
-	if len(t.unindexed) > 0 && command.IsReservedKey(key) {
-		t.indexReserved()
-	}
 	if t.keyCount == 0 {
 		return entry{}, false
 	}
@@ -76,37 +67,25 @@ func (t *keyTable) get(hash uint32, key []byte) (written entry, ok bool) {
 	return written, found.hash != 0
 }
 
-// prefetchSlot starts loading the first slot that a lookup of hash probes.
-func (t *keyTable) prefetchSlot(hash uint32) {
-	if t.keyCount > 0 {
-		cpucache.Prefetch(&t.slots[hash&uint32(len(t.slots)-1)])
+// touchSlot reads the first slot that a lookup of hash probes.
+func (t *keyTable) touchSlot(hash uint32) int {
+	if len(t.slots) == 0 {
+		return 0
 	}
-}
-
-// prefetchRecord starts loading the first record with hash, and reports whether there is one.
-func (t *keyTable) prefetchRecord(hash uint32) bool {
-	mask := uint32(len(t.slots) - 1)
-	for index := hash & mask; t.keyCount > 0 && t.slots[index].hash != 0; index = (index + 1) & mask {
-		if t.slots[index].hash == hash {
-			cpucache.PrefetchSlice(t.records[t.slots[index].offset:], maxWarmValueSize)
-			return true
-		}
-	}
-	return false
+	return int(t.slots[hash&uint32(len(t.slots)-1)].offset)
 }
 
 // put copies key and written.
 func (t *keyTable) put(key []byte, written entry) {
-	added := slot{hashKey(key), uint32(len(t.records))}
-	if command.IsReservedKey(key) {
-		if len(t.unindexed) == maxUnindexedCount {
-			t.indexReserved()
-		}
-		t.prefetchSlot(added.hash)
-		t.unindexed = append(t.unindexed, added)
-	} else {
-		t.setSlot(key, added)
+	if 2*t.keyCount >= len(t.slots) {
+		t.growSlots()
 	}
+	hash := hashKey(key)
+	found, _ := t.findSlot(hash, key)
+	if found.hash == 0 {
+		t.keyCount++
+	}
+	*found = slot{hash, uint32(len(t.records))}
 	valueSize := uint32(0)
 	if written.exists {
 		valueSize = uint32(len(written.value)) + 1
@@ -116,25 +95,6 @@ func (t *keyTable) put(key []byte, written entry) {
 	}
 	t.records = binary.LittleEndian.AppendUint64(t.records, uint64(valueSize)<<32|uint64(len(key)))
 	t.records = bulk.Append(append(t.records, key...), written.value)
-}
-
-func (t *keyTable) setSlot(key []byte, added slot) {
-	if 2*t.keyCount >= len(t.slots) {
-		t.growSlots()
-	}
-	found, _ := t.findSlot(added.hash, key)
-	if found.hash == 0 {
-		t.keyCount++
-	}
-	*found = added
-}
-
-func (t *keyTable) indexReserved() {
-	for _, added := range t.unindexed {
-		key, _ := t.getRecord(added.offset)
-		t.setSlot(key, added)
-	}
-	t.unindexed = t.unindexed[:0]
 }
 
 func (t *keyTable) growSlots() {
@@ -154,7 +114,6 @@ func (t *keyTable) growSlots() {
 
 func (t *keyTable) listEntries() iter.Seq2[[]byte, entry] {
 	return func(yield func([]byte, entry) bool) {
-		t.indexReserved()
 		for _, used := range t.slots {
 			if used.hash != 0 && !yield(t.getRecord(used.offset)) {
 				return
@@ -174,5 +133,5 @@ func (t *keyTable) reset() {
 	if cap(t.records) > 16*len(t.records)+maxRetainedBufferSize {
 		t.records = nil
 	}
-	t.records, t.unindexed, t.keyCount = t.records[:0], t.unindexed[:0], 0
+	t.records, t.keyCount = t.records[:0], 0
 }
