@@ -68,6 +68,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Reconciling payments between shards](reconcile.md)
 - [Holds that end by a committed time](holds.md)
 - [Statements](statements.md)
+- [The executor's cache misses](executor-cache-misses.md)
 - [Import and export](import-export.md)
 
 ## Clients and the gateway

@@ -61,9 +61,14 @@ These are runs of 6 s at 40,000/s a shard on an otherwise idle 32-core machine, 
 | At once | 15.8; 17.2 | 1.84; 0.59 |
 
 More frames cost more than they save. At capacity, single runs gave 461,000/s within a slot and 191,000/s between shards, which is 0.54 for each core. Both stopped at 226 to 239 MB/s from each primary, while it used 2.3 to 3 of its 5 cores.
-The ten nodes share one disk, so that is the likely limit, and the steady run then uses 42% of it against 17%. A run on separate disks or in memory would show that, and was not made.
+The ten nodes share one disk, so that is the likely limit, and the steady run then uses 42% of it against 17%.
+
+On tmpfs the capacities were 766,000/s and 381,000/s, in one run of 3 s each (`--data /dev/shm/D`, `--warmup 1s`). So the shared disk did limit both. It does not explain the ratio, though: the five voters of a shard took 9.3 and 9.0 cores, which is **0.51 for each core**.
+A primary took 4.3 and 4.1 cores, and each other voter 1.25 in both. So a voter, which only stores and applies, also spends twice as much on such a payment, as its 575 bytes against 245 suggest.
+Even if the primaries spent no more on it than within a slot, the ratio would be only 0.65. The target therefore needs fewer bytes, which is another format.
 
 A primary's profile at capacity, without TLS, has no single cause: all commands take 14%, of which sending a payment is 7 and applying deliveries 3. The dispatcher takes 4%, reading requests 21%, and copying memory 10%.
+A later one with TLS agrees: the executor takes 26%, allocation 6% and garbage collection 2%, and no place that allocates takes over 0.6%. Those were left alone.
 
 ## Forced failovers
 

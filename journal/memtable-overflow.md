@@ -18,3 +18,17 @@ The [cleanup after a split](split-cleanup.md#deletions-in-hash-order-stall-a-sha
 - **The tree's keys count as 32 bytes each** towards the memtable's size, because they are on the Go heap.
 
 A miss used to probe each memtable twice, once to find the key and once to count collisions. One probe now does both.
+
+## Measurements
+
+Three alternating runs of `go test ./internal/disk/storage -run '^$' -bench WriteOrder` on one core of a busy machine, with 200,000 keys:
+
+| time for each key (µs) | unbounded probes | overflow index |
+|---|---|---|
+| The first tenth of a scan | 117, 129, 292 | 0.84, 0.86, 1.14 |
+| Even hashes | 0.28, 0.29, 0.35 | 0.27, 0.29, 0.43 |
+
+A client then scanned a million keys on three voters, and wrote each page of 1,000 before it read the next. The first 300,000 took 20.2 s before and 2.8 s after, and the slowest page 339 and 14 ms, in one run each on four cores.
+The [capacity for payments](executor-cache-misses.md#the-fall-did-not-recur) did not fall, but that comparison includes other changes.
+
+With sequential scans, one split of a million keys at 10,000 payments/s on those cores had no late payment in the 20 s that followed it, as with the bit-reversed ones. It was not repeated at 40,000/s.

@@ -37,6 +37,9 @@ A profile then showed the executor's goroutine 99% busy. About a third of its ti
 The cache was also still growing, at half a core. Links would write about as many bytes on that goroutine. Reaching 0.8 needs the lines built elsewhere, such as by each replica when it applies a payment's record. That was not tried.
 The capacity with accounts is still more than six times a shard's peak of 40,000 a second.
 
+Later runs, on another such machine and with a warm-up of 1 s, gave 278, 322 and 320 against 434, 476 and 442: ratios of 0.64, 0.68 and 0.72. Only the memtable's probes had changed, so that is not counted as a gain.
+[Three changes to the executor](executor-cache-misses.md#what-was-tried) left it there. A ratio of 0.8 allows accounts a quarter more time than a plain payment, and they take 40 to 55% more, of which no single line is a large part.
+
 ## Cold pages
 
 A page of 50 reads about 20 stored pages and 50 records, with two disk reads each. Read one after another, which is also what links would have to do with their 50, they miss the target.
