@@ -33,7 +33,8 @@ With a million holds that time out at one moment, half of them on one account, a
 3. A primary that had not read a majority's clocks since its start still took its deadlines from its wall clock. We had assumed that it reads them long before it is elected. But the interval between attempts doubled to 5 s, and each waited 2 s for a silent voter.
    With all voters down for 19 s, and one started 11 s before the others, a hold of 500 ms lasted 18.5 s in the one of three runs that elected that voter.
    A voter now asks every 100 ms until it has a majority, and does not wait for the rest. With the first change alone, the longest of 13 runs took 1.5 s, but only one is known to have elected that voter.
-   The shorter window [remains](../docs/known-issues.md). A deadline from the horizon could be early, since the first readings can move that far ahead. Refusing `HOLD` until then would close the window, but needs a new kind of refusal inside `ATOMIC`, and was not built.
+   That only shortened the window. A deadline from the horizon could be early, since the first readings can move that far ahead. So such a primary now places no hold: it answers `UNCERTAIN cause=clock` and stores nothing.
+   A new shard would meet that refusal, so holds first wait for the readings, for 1 s in all. The price is that a primary which cannot reach a majority's admin ports after its start takes no holds.
 
 Holds from before that outage had 2 s left, and ended 1.0 to 3.2 s after the first write. That is within the promise, which excludes the time without a primary.
 

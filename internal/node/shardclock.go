@@ -98,7 +98,7 @@ func (h *Host) synchronizeShardClock(ctx context.Context) {
 }
 
 // queryClocks returns one reading for each of voters, which is zero for a silent one. A running clock that has not been
-// synchronized waits only for a majority, because a hold that is placed until then can end late.
+// synchronized waits only for a majority, because a primary places no hold until then.
 func (h *Host) queryClocks(ctx context.Context, voters []topology.NodeSpec, readClock func(context.Context, string) (shardclock.Reading, error)) []shardclock.Reading {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -16,6 +16,7 @@ const (
 	Aborted       Code = "ABORTED"
 	BadToken      Code = "BADTOKEN"
 	Channel       Code = "CHANNEL"
+	Clock         Code = "CLOCK"
 	ClusterDown   Code = "CLUSTERDOWN"
 	Condition     Code = "CONDITION"
 	Conflict      Code = "CONFLICT"
@@ -82,7 +83,7 @@ const (
 var outcomes = map[Code]Outcome{
 	BadToken: OutcomeRejected, Purged: OutcomeRejected, Split: OutcomeRejected, NoSession: OutcomeRejected,
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
-	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected, Channel: OutcomeRejected,
+	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected, Channel: OutcomeRejected, Clock: OutcomeRejected,
 
 	ClusterDown: OutcomeRetryable, Loading: OutcomeRetryable, Moved: OutcomeRetryable,
 	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable, Unavailable: OutcomeRetryable,

@@ -3,7 +3,9 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/channel"
@@ -63,6 +65,15 @@ func checkHoldKey(key []byte) error {
 	return nil
 }
 
+// ErrClockUnsynchronized refuses a new hold. Its deadline would come from the primary's wall clock alone,
+// which is ahead of the shard's time by the duration of any stop of the voters.
+var ErrClockUnsynchronized = errors.New("the primary has not read the clocks of a majority of the voters since it started, which HOLD needs; check that it reaches their admin ports")
+
+// HasHold reports whether the call is a HOLD, or a transaction with one.
+func (c *Call) HasHold() bool {
+	return c.spec == holdSpec || slices.ContainsFunc(c.queued, (*Call).HasHold)
+}
+
 func runHold(e *execution, call *Call) error {
 	key, err := e.findPayment(call)
 	if err != nil {
@@ -109,6 +120,9 @@ func (e *execution) checkHoldRetention(operands *transferOperands) error {
 
 // reserveAmount adds the hold of call to its account, or returns the reason to decline it.
 func (e *execution) reserveAmount(call *Call) (status paymentStatus, deadlineMs int64, err error) {
+	if e.transaction.Clock().Earliest.IsZero() {
+		return 0, 0, ErrClockUnsynchronized
+	}
 	operands := &call.transfer
 	payer, status, err := e.checkDebit(call)
 	switch {

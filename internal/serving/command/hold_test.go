@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,6 +90,28 @@ func TestHoldIgnoresWallClockOfPrimary(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectReply(t, connection, "HGET {a}h status", "held")
+}
+
+// After a stop of all voters, the steady clocks are behind the wall clock by its duration.
+func TestUnsynchronizedPrimaryPlacesNoHold(t *testing.T) {
+	connection := newConnection()
+	store, synchronized := connection.Store, connection.Store.Now
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	expectReply(t, connection, "HOLD {a}old {a}x 1 TIMEOUT 1000", "*2 ok...")
+	store.Now.Earliest = time.Time{}
+	requests := []string{"HOLD {a}h {a}x 1 TIMEOUT 1000", fmt.Sprintf("ATOMIC {a} %d id DO 2 INCR {a}count DO 6 HOLD {a}atomic {a}x 1 TIMEOUT 1000", store.Now.Latest.UnixMilli())}
+	for _, request := range requests {
+		if reply, err := connection.Execute(strings.Fields(request)...); !errors.Is(err, command.ErrClockUnsynchronized) {
+			t.Errorf("request=%q has reply=%q and error=%v, expected ErrClockUnsynchronized", request, reply, err)
+		}
+	}
+	expectReply(t, connection, "HOLD {a}old {a}x 1 TIMEOUT 1000", "*2 duplicate...")
+	expectReply(t, connection, "EXISTS {a}h {a}atomic {a}count", ":0")
+	store.Now = synchronized
+	for _, request := range requests {
+		expectReply(t, connection, request, "*...")
+	}
+	expectReply(t, connection, "EXISTS {a}h {a}atomic {a}count", ":3")
 }
 
 // The shard that a split makes starts its steady clocks at the time of its last record.

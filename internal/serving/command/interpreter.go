@@ -131,7 +131,7 @@ func NewInterpreter(settings Settings) *Interpreter {
 // may be executed again if its first execution was discarded. precomputation is
 // nil, or is of call and has been run.
 //
-// An error is ErrFenced, a *ChannelError, or one that transaction returned. Its writes are then rolled back, and
+// An error is ErrFenced, ErrClockUnsynchronized, a *ChannelError, or one that transaction returned. Its writes are then rolled back, and
 // the caller must discard the reply.
 func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transaction Transaction, reply *resp.Writer) error {
 	e := i.begin(transaction, reply)

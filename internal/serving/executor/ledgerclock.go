@@ -43,6 +43,9 @@ func (p *pipeline) proposeLedgerClock() {
 	}
 }
 
+// IsClockSynchronized reports whether the node has read the clocks of a majority of the voters since it started.
+func (e *Executor) IsClockSynchronized() bool { return !e.shardClock.Now().Earliest.IsZero() }
+
 // MayCloseSoon reports whether the statements in storage are not complete up to the Unix time timeMs, and that is at most maxLead in the future.
 func (e *Executor) MayCloseSoon(timeMs int64, maxLead time.Duration) bool {
 	closedMs, err := command.ReadClosedTime(e.engine)

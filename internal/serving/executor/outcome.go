@@ -45,6 +45,8 @@ const (
 	ReasonDiskFull Reason = "disk_full"
 	// ReasonChannel has a *command.ChannelError.
 	ReasonChannel Reason = "channel"
+	// ReasonClock has command.ErrClockUnsynchronized.
+	ReasonClock Reason = "clock"
 	// ReasonLimit has the error of a request that needs too much work or space.
 	ReasonLimit Reason = "limit"
 	// ReasonMemory has an error of package memorybudget.
@@ -80,6 +82,8 @@ func NewFailure(call *command.Call, err error) Failure {
 		failure.Reason = ReasonDiskFull
 	case errors.As(err, new(*command.ChannelError)):
 		failure.Reason = ReasonChannel
+	case errors.Is(err, command.ErrClockUnsynchronized):
+		failure.Reason = ReasonClock
 	case errors.As(err, new(limitError)):
 		failure.Reason = ReasonLimit
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):

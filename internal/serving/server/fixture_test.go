@@ -20,6 +20,7 @@ import (
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/executor/executortest"
@@ -56,6 +57,8 @@ type fixture struct {
 	server *Server
 	routes atomic.Pointer[topology.Routes]
 	pipes  pipeListener
+	// shardClock starts unsynchronized.
+	shardClock *shardclock.Clock
 	// isDiskFull makes the executor refuse new data.
 	isDiskFull atomic.Bool
 	// stop ends the server and the executor, and waits for both.
@@ -68,11 +71,11 @@ func startFixture(t *testing.T, options Options, listener net.Listener) *fixture
 }
 
 func startFixtureWithRole(t *testing.T, options Options, listener net.Listener, setRole func(*fixture)) *fixture {
-	f := &fixture{Node: new(executortest.Node), t: t}
+	f := &fixture{Node: new(executortest.Node), t: t, shardClock: shardclock.New(time.Now, time.Time{})}
 	f.routes.Store(newTestRoutes())
 	options.NodeID, options.Shard, options.Engine, options.Routes = executortest.NodeID, 1, &f.Engine, f.routes.Load
 	options.AnonymousRole = cmp.Or(options.AnonymousRole, config.RoleReadWrite)
-	options.Executor = executor.New(executor.Options{Shard: 1, Engine: &f.Engine, Replicator: f.Node, CheckSpace: f.checkSpace})
+	options.Executor = executor.New(executor.Options{Shard: 1, Engine: &f.Engine, Replicator: f.Node, CheckSpace: f.checkSpace, ShardClock: f.shardClock})
 	f.Observer, f.server = options.Executor, New(options)
 	if _, isInMemory := listener.(pipeListener); isInMemory {
 		f.server.newPoller = eventlooptest.NewPoller

@@ -33,6 +33,7 @@ var refusals = map[executor.Reason]refusal{
 	executor.ReasonOvertaken:      {"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"},
 	executor.ReasonDiskFull:       {label: "disk_full", code: errorcode.DiskFull},
 	executor.ReasonChannel:        {label: "channel", code: errorcode.Channel},
+	executor.ReasonClock:          {label: "clock", code: errorcode.Clock},
 	executor.ReasonLimit:          {label: "read_size", code: errorcode.OutOfMemory},
 	executor.ReasonMemory:         {label: "memory", code: errorcode.OutOfMemory},
 	executor.ReasonStorage:        {label: "storage", code: errorcode.IOError},

@@ -88,6 +88,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		call.SetScanScope(r.getScanScope)
 	}
 	r.waitForChannels(call)
+	r.waitForClock(call)
 	r.waitForBalanceTime(call, receivedAt)
 	var err error
 	switch path := r.chooseExecutionPath(call); path {

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -94,7 +95,9 @@ type Server struct {
 	logLimiter rate.Sometimes
 	localSpecs []commandspec.Spec
 	tlsConfig  *tls.Config
-	newPoller  func() (eventloop.Poller, error)
+	// clockAwaitedAt is when waitForClock first waited.
+	clockAwaitedAt atomic.Pointer[time.Time]
+	newPoller      func() (eventloop.Poller, error)
 
 	topology    *topologyView
 	memory      *frontend.Memory
