@@ -28,10 +28,11 @@ type database interface {
 	readState(ctx context.Context) (paymentCount int, balances []int64, err error)
 }
 
-// connectionOptions say how to reach a database. Only TigerBeetle has a sessionCount.
+// connectionOptions say how to reach a database. Only TigerBeetle has sessions: sessionCount of them
+// send the payments, and loadingSessionCount, if that is more, create and read the accounts.
 type connectionOptions struct {
-	addresses    []string
-	sessionCount int
+	addresses                         []string
+	sessionCount, loadingSessionCount int
 }
 
 // shape is a number of connections and of payments pipelined on each.

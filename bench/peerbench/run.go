@@ -35,7 +35,7 @@ type runner struct {
 }
 
 func newRunCommand() *cobra.Command {
-	r := &runner{}
+	r := &runner{connectionOptions: connectionOptions{loadingSessionCount: 4}}
 	command := &cobra.Command{
 		Use:   "run SYSTEM steady|capacity|search",
 		Short: fmt.Sprintf("Measure a new cluster of one of %v, then check its balances", slices.Sorted(maps.Keys(systems))),
@@ -46,7 +46,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&r.addresses, "address", nil, "the primary's `address`; all five for tigerbeetle, and for a failover of valkey or etcd")
-	flags.IntVar(&r.sessionCount, "sessions", 2, "tigerbeetle: number of client sessions, which the connections share")
+	flags.IntVar(&r.sessionCount, "sessions", 0, "tigerbeetle: number of client sessions, which the connections share (default: 1 for steady, otherwise 2)")
 	flags.IntVar(&r.accountCount, "accounts", 1_000_000, "number of accounts")
 	flags.Float64Var(&r.rate, "rate", 40_000, "payments per second in the steady scenario; a search also runs it if it is below the capacity")
 	flags.DurationVar(&r.warmup, "warmup", 2*time.Second, "unmeasured time before each run")
@@ -62,6 +62,11 @@ func (r *runner) run(ctx context.Context, systemName, scenario string) error {
 	if !slices.Contains([]string{"steady", "capacity", "search"}, scenario) {
 		return fmt.Errorf("scenario=%q: expected steady, capacity or search", scenario)
 	}
+	// One session has the lowest latency, and two have the highest capacity (journal/tigerbeetle.md).
+	if scenario == "steady" {
+		r.sessionCount = cmp.Or(r.sessionCount, 1)
+	}
+	r.sessionCount = cmp.Or(r.sessionCount, 2)
 	if err := r.prepare(ctx, systemName); err != nil {
 		return err
 	}

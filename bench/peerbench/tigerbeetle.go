@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -45,10 +46,11 @@ type tigerBeetleEvent struct {
 // tigerBeetle spreads the workers over sessions, each of which batches what its workers send.
 // Accounts have no limit and no history, and transfers no user data, which would cost indexes.
 type tigerBeetle struct {
-	sessions      []*tigerBeetleSession
-	hasOrderedIDs bool
-	accountCount  int
-	createdCount  atomic.Int64
+	sessions            []*tigerBeetleSession
+	paymentSessionCount int
+	hasOrderedIDs       bool
+	accountCount        int
+	createdCount        atomic.Int64
 }
 
 func openTigerBeetle(hasOrderedIDs bool) func(connectionOptions) (database, error) {
@@ -56,8 +58,8 @@ func openTigerBeetle(hasOrderedIDs bool) func(connectionOptions) (database, erro
 		if options.sessionCount < 1 {
 			return nil, fmt.Errorf("sessions=%d, expected at least 1", options.sessionCount)
 		}
-		cluster := &tigerBeetle{hasOrderedIDs: hasOrderedIDs}
-		for range options.sessionCount {
+		cluster := &tigerBeetle{paymentSessionCount: options.sessionCount, hasOrderedIDs: hasOrderedIDs}
+		for range max(options.sessionCount, options.loadingSessionCount) {
 			session, err := startTigerBeetleSession(options.addresses)
 			if err != nil {
 				return nil, fmt.Errorf("start the client of TigerBeetle: %w", err)
@@ -75,33 +77,28 @@ func (t *tigerBeetle) findPrimary(context.Context) (int, error) {
 
 func (t *tigerBeetle) prepare(_ context.Context, accountCount, _ int) error {
 	t.accountCount = accountCount
-	if _, err := t.callForAccounts(operationCreateAccounts); err != nil {
-		return err
-	}
-	// A session registers with its first request, which must precede the measurement.
-	for _, session := range t.sessions {
-		if _, err := session.call(operationLookupAccounts, []tigerBeetleEvent{{idLow: 1}}); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := t.callForAccounts(operationCreateAccounts)
+	return err
 }
 
-// callForAccounts returns the value of operation for every account, in order.
+// callForAccounts returns the value of operation for every account, in order. The sessions take turns.
 func (t *tigerBeetle) callForAccounts(operation uint32) ([]int64, error) {
 	events := make([]tigerBeetleEvent, t.accountCount)
 	for account := range events {
 		events[account].idLow = uint64(account) + 1
 	}
-	var values []int64
-	for chunk := range slices.Chunk(events, tigerBeetleMaxBatchSize) {
-		chunkValues, err := t.sessions[0].call(operation, chunk)
-		if err != nil {
-			return nil, err
-		}
-		values = append(values, chunkValues...)
+	chunks := slices.Collect(slices.Chunk(events, tigerBeetleMaxBatchSize))
+	values, errs := make([][]int64, len(chunks)), make([]error, len(t.sessions))
+	var group sync.WaitGroup
+	for number, session := range t.sessions {
+		group.Go(func() {
+			for index := number; index < len(chunks) && errs[number] == nil; index += len(t.sessions) {
+				values[index], errs[number] = session.call(operation, chunks[index])
+			}
+		})
 	}
-	return values, nil
+	group.Wait()
+	return slices.Concat(values...), errors.Join(errs...)
 }
 
 func (t *tigerBeetle) transfer(_ context.Context, worker int, payments []load.Payment) error {
@@ -116,7 +113,7 @@ func (t *tigerBeetle) transfer(_ context.Context, worker int, payments []load.Pa
 		}
 		events[index] = event
 	}
-	createdCounts, err := t.sessions[worker%len(t.sessions)].call(operationCreateTransfers, events)
+	createdCounts, err := t.sessions[worker%t.paymentSessionCount].call(operationCreateTransfers, events)
 	for _, count := range createdCounts {
 		t.createdCount.Add(count)
 	}
