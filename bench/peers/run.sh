@@ -92,10 +92,10 @@ signal_tigerbeetle_primary() {
 	echo "sent signal=$1 to the primary of view=$view"
 }
 
-# measure_tigerbeetle SCENARIO runs that scenario of peerbench.
+# measure_tigerbeetle SCENARIO FLAG... runs that scenario of peerbench. More sessions shorten a write gap, since each retries by itself.
 measure_tigerbeetle() {
 	echo "first view: $(get_tigerbeetle_view)"
-	NODE_PATH=$prefix/tigerbeetle/node_modules run_client "$peerbench" run "$system" "$1" --address "$(IFS=, && echo "${addresses[*]:0:5}")"
+	NODE_PATH=$prefix/tigerbeetle/node_modules run_client "$peerbench" run "$system" "$@" --address "$(IFS=, && echo "${addresses[*]:0:5}")"
 	echo "last view: $(get_tigerbeetle_view)"
 }
 
@@ -106,8 +106,8 @@ done
 case $system:$scenario in
 valkey:kill | etcd:kill) measure_failover KILL ;;
 valkey:pause | etcd:pause) measure_failover STOP ;;
-tigerbeetle*:kill) measure_tigerbeetle steady | call_during_load signal_tigerbeetle_primary KILL ;;
-tigerbeetle*:pause) measure_tigerbeetle steady | call_during_load signal_tigerbeetle_primary STOP ;;
+tigerbeetle*:kill) measure_tigerbeetle steady --sessions 4 | call_during_load signal_tigerbeetle_primary KILL ;;
+tigerbeetle*:pause) measure_tigerbeetle steady --sessions 4 | call_during_load signal_tigerbeetle_primary STOP ;;
 tigerbeetle*) measure_tigerbeetle "$scenario" ;;
 etcd:* | *:kill | *:pause) fail "system=$system has no scenario=$scenario" ;;
 postgres:* | postgres-barrier:* | mysql:* | valkey:*) measure_throughput ;;
