@@ -91,7 +91,16 @@ func TestFewDeletionsInALargeTreeFreeTheirSpace(t *testing.T) {
 	engine, load := openEngine(t, options), newWorkload(0, 2*deletionCount)
 	load.applyPayments(t, engine, 0, paymentCount, time.Now())
 	waitUntilCompacted(t, engine)
-	getDataSize := func() int64 { return int64(engine.Metrics().DiskBytes - engine.catalog.db.Metrics().DiskSpaceUsage()) }
+	getDataSize := func() (size int64) { // DiskBytes includes the catalog, which compacts at its own times.
+		disk := engine.current.Load().disk
+		for _, run := range disk.runs {
+			size += run.getFileSize()
+		}
+		for _, file := range disk.recordFiles {
+			size += file.getFileSize()
+		}
+		return size
+	}
 	before := getDataSize()
 	load.applyToKeys(t, engine, writeset.ExpireRecord, 0, deletionCount, nil)
 	waitUntilCompacted(t, engine)
