@@ -29,6 +29,8 @@ type checker struct {
 	epochs            map[gtid.Epoch]*epochOwner
 	// logs holds the log that each incarnation last booted with.
 	logs map[incarnationKey]*wal.Log
+	// successorLogs holds the log of the last process that inherited each incarnation. It differs from logs while that log is damaged (D7).
+	successorLogs map[incarnationKey]*wal.Log
 	// lostCopy is set by a scenario in which a voter inherits on a disk that lacks a committed frame.
 	lostCopy lostCopy
 	// origin is that of the last record written, which a restore of the store does not undo.
@@ -57,6 +59,7 @@ func newChecker(s *simulation) checker {
 		simulation: s, branch: first, branches: []*branch{first}, previous: map[gtid.Position]gtid.Position{},
 		configurations: map[gtid.Position]string{},
 		isForged:       map[gtid.Position]bool{}, epochs: map[gtid.Epoch]*epochOwner{}, logs: map[incarnationKey]*wal.Log{},
+		successorLogs: map[incarnationKey]*wal.Log{},
 	}
 }
 
@@ -147,13 +150,16 @@ func (c *checker) checkHolders(last gtid.Position) {
 		return // No failover counts the old ack set after a recovery. checkCandidate and checkElected cover the source.
 	}
 	holders := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool {
-		log := c.logs[incarnationKey{member.ID, member.Incarnation}]
-		isLacking := log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
-		return isLacking && c.lostCopy != lostCopy{member.ID, last}
+		key := incarnationKey{member.ID, member.Incarnation}
+		return !hasSynced(c.logs[key], last) && !hasSynced(c.successorLogs[key], last) && c.lostCopy != lostCopy{member.ID, last}
 	})
 	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
+}
+
+func hasSynced(log *wal.Log, last gtid.Position) bool {
+	return log != nil && log.Synced() >= last.Sequence && log.History().MayContain(last.GTID)
 }
 
 // isRuleMet restates the rules, so that the checker does not trust package durability.

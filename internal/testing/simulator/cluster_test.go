@@ -82,3 +82,11 @@ func TestAccountSeeds(t *testing.T) {
 	runClusterSeeds(t, RunAccounts, "placed_hold", "captured_hold", "released_hold", "expired_hold", "checked_insufficient", "statement_line", "past_balance",
 		"reply_currency", "reply_frozen", "reply_holdended", "reply_exceedshold", "refunded_leg", "repaired_lost_debit", "leg_across_fork_of_payer")
 }
+
+// The only remote voter acknowledges, on a damaged log, frames that the incarnation in the ack set has never had.
+func TestDamagedSuccessorHoldsWhatItAcknowledges(t *testing.T) {
+	t.Parallel()
+	if _, err := addBubble(t, RunCluster)(3100000338, getTrace()); err != nil {
+		t.Error(err)
+	}
+}

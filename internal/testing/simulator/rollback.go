@@ -59,6 +59,9 @@ func (c *checker) checkInheritance(p *process) {
 	if isOld {
 		panic(unmarkedRollback{})
 	}
+	for _, incarnation := range inherited {
+		c.successorLogs[incarnationKey{p.id, incarnation}] = p.log
+	}
 	// The predecessors of a damaged log keep their own, like any lost incarnation, until the node claims to have their frames (D7).
 	for _, incarnation := range p.replica.GetStatus().Inherited {
 		c.logs[incarnationKey{p.id, incarnation}] = p.log
