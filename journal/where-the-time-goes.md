@@ -249,3 +249,7 @@ Did those features, the route subscriptions and the gateway's ticks cost the mai
 In both quiet pairs the later commit had 6 to 8% less capacity, and a worst gap that was 3 to 5 ms longer. Two pairs do not prove that, and no cause was sought. The counting for `top`, the admission of each account and the check of a slot's owner are new on that path.
 
 On earlier builds, runs with 19 and 44% withheld were about 7 and 91% late. Three runs of 0.4.0 between them, with 8, 17 and 41% withheld, were about 6, 34 and 72% late.
+
+## Both releases on the same machines
+
+The question for 19 machines: is 0.5.0 less late than 0.4.0 in the production run, when both take turns on the same machines, and does it meet the target on the quietest machines that can be had?
