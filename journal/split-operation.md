@@ -63,3 +63,10 @@ Planning 64 children of 29 nodes takes under 0.4 s.
 
 A fleet that has doubled twice consists of three quarters spare nodes, and each controller polled all of them every second: 5,568 polls beside a monitor that is limited to 600.
 Settled spare nodes are now polled in turn, about 200 a second. That was reasoned, not measured.
+
+## On separate machines
+
+Two questions that one machine cannot answer:
+
+1. Does `split-shard all` take 64 shards to 256 under payments between shards, with every balance right? That needs 768 processes.
+2. Does a split with snapshots meet its targets at 40,000 payments/s when each node has a disk of its own?
