@@ -20,8 +20,13 @@ import (
 )
 
 const (
-	// Streams to a destination's other voters stay open for standbyPeriod after its last payment.
+	// Streams to a destination's other voters are needed for standbyPeriod after its last payment.
 	standbyPeriod = time.Minute
+	// A stream stays open for idleTimeout after it was last needed, because further elections tend to follow one.
+	idleTimeout = time.Minute
+	// Streams to voters that the routes do not show as primaries are opened at dialRate a second, beyond dialBurst.
+	dialBurst = 64
+	dialRate  = 50
 	// searchDelay is how long only the primary of the routes is asked while no payment waits.
 	searchDelay = 200 * time.Millisecond
 	// The delay before a stream is opened again doubles up to maxRedialDelay.
@@ -32,7 +37,7 @@ const (
 	routeCheckInterval = 100 * time.Millisecond
 )
 
-// destination holds a term's streams to one shard. Service.mutex guards it.
+// destination holds the streams to one shard, which outlast a term. Service.mutex guards it.
 type destination struct {
 	id    channel.ID
 	links []*link
@@ -46,21 +51,41 @@ type destination struct {
 type link struct {
 	node topology.NodeSpec
 	stop context.CancelFunc
+	// neededAt is an uptime.
+	neededAt time.Duration
 	// queue and leaderEpoch are those of the present stream.
 	queue       messageQueue
 	leaderEpoch gtid.Epoch
 }
 
-func (t *term) getDestination(shardID int) *destination {
-	if t.destinations[shardID] == nil {
-		t.destinations[shardID] = &destination{id: channel.ID{Source: t.service.options.Shard, Destination: shardID}, lostAt: t.service.getUptime()}
+func (s *Service) getDestination(shardID int) *destination {
+	if s.destinations[shardID] == nil {
+		s.destinations[shardID] = &destination{id: channel.ID{Source: s.options.Shard, Destination: shardID}, lostAt: s.getUptime()}
 	}
-	return t.destinations[shardID]
+	return s.destinations[shardID]
+}
+
+func (s *Service) closeStreams() {
+	for _, target := range s.destinations {
+		for _, l := range target.links {
+			l.stop()
+		}
+	}
+	clear(s.destinations)
+}
+
+// reportOpenStreams tells the dispatcher of the primaries that an earlier term has found.
+func (t *term) reportOpenStreams() {
+	for shardID, target := range t.service.destinations {
+		if target.primary != nil {
+			t.dispatcher.HandleReconnect(shardID)
+		}
+	}
 }
 
 // Send implements outbox.Effects.
 func (t *term) Send(delivery channel.Delivery) {
-	target := t.getDestination(delivery.Destination)
+	target := t.service.getDestination(delivery.Destination)
 	if len(delivery.Entries) > 0 {
 		now := t.service.getUptime()
 		if now >= target.standbyUntil {
@@ -81,39 +106,49 @@ func (t *term) maintainStreams(now time.Duration) {
 			continue
 		}
 		hasUnconfirmed = hasUnconfirmed || t.dispatcher.IsUnconfirmed(shardID)
-		if target := t.getDestination(shardID); now >= target.checkAt {
+		if target := t.service.getDestination(shardID); now >= target.checkAt {
 			target.checkAt = now + routeCheckInterval
-			t.updateLinks(target, route, now)
+			t.service.updateLinks(target, route, now)
 		}
 	}
 	t.service.hasUnconfirmed.Store(hasUnconfirmed)
 }
 
-func (t *term) updateLinks(target *destination, route topology.ShardRoute, now time.Duration) {
-	needsAll := now < target.standbyUntil || target.primary == nil && now-target.lostAt >= searchDelay
+func (s *Service) updateLinks(target *destination, route topology.ShardRoute, now time.Duration) {
+	isSearching := target.primary == nil && now-target.lostAt >= searchDelay
+	needsAll := now < target.standbyUntil || isSearching
 	isNeeded := func(node topology.NodeSpec) bool {
 		return node.Role == shard.RoleVoter && (needsAll || node.ID == route.Primary || target.primary != nil && node.ID == target.primary.node.ID)
 	}
 	target.links = slices.DeleteFunc(target.links, func(l *link) bool {
 		node, _ := route.FindNode(l.node.ID)
-		isObsolete := !isNeeded(node) || node.AdminAddress != l.node.AdminAddress
+		if isNeeded(node) {
+			l.neededAt = now
+		}
+		isObsolete := now-l.neededAt >= idleTimeout || node.Role != shard.RoleVoter || node.AdminAddress != l.node.AdminAddress
 		if isObsolete {
 			l.stop()
 		}
 		return isObsolete
 	})
 	for _, node := range route.Nodes {
-		if isNeeded(node) && !slices.ContainsFunc(target.links, func(l *link) bool { return l.node.ID == node.ID }) {
-			ctx, stop := context.WithCancel(t.ctx)
-			added := &link{node: node, stop: stop}
+		if isNeeded(node) && !slices.ContainsFunc(target.links, func(l *link) bool { return l.node.ID == node.ID }) &&
+			(node.ID == route.Primary || s.allowDial(isSearching)) {
+			ctx, stop := context.WithCancel(s.ctx)
+			added := &link{node: node, stop: stop, neededAt: now}
 			target.links = append(target.links, added)
-			t.service.tasks.Go(func() { t.runLink(ctx, target, added) })
+			s.tasks.Go(func() { s.runLink(ctx, target, added) })
 		}
 	}
 }
 
+// allowDial applies dialRate. Half of dialBurst is reserved for destinations without a known primary.
+func (s *Service) allowDial(isSearching bool) bool {
+	return (isSearching || s.dialLimiter.Tokens() > dialBurst/2) && s.dialLimiter.Allow()
+}
+
 // setLeaderEpoch records what the stream of l has announced, and moves the deliveries to the newest primary.
-func (t *term) setLeaderEpoch(target *destination, l *link, queue messageQueue, epoch gtid.Epoch) {
+func (s *Service) setLeaderEpoch(target *destination, l *link, queue messageQueue, epoch gtid.Epoch) {
 	hasChanged := l.leaderEpoch != epoch
 	l.queue, l.leaderEpoch = queue, epoch
 	previous := target.primary
@@ -124,29 +159,34 @@ func (t *term) setLeaderEpoch(target *destination, l *link, queue messageQueue, 
 		}
 	}
 	if target.primary == nil && previous != nil {
-		target.lostAt = t.service.getUptime()
-	} else if target.primary != previous || target.primary == l && hasChanged {
-		t.dispatcher.HandleReconnect(target.id.Destination)
+		target.lostAt = s.getUptime()
+	} else if s.term != nil && (target.primary != previous || target.primary == l && hasChanged) {
+		s.term.dispatcher.HandleReconnect(target.id.Destination)
 	}
 }
 
-func (t *term) runLink(ctx context.Context, target *destination, l *link) {
+func (s *Service) runLink(ctx context.Context, target *destination, l *link) {
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		startedAt := time.Now()
-		err := t.runStream(ctx, target, l)
-		t.update(func() { t.setLeaderEpoch(target, l, nil, 0) })
+		err := s.runStream(ctx, target, l)
+		s.update(func() {
+			if s.setLeaderEpoch(target, l, nil, 0); s.term == nil { // Only a term follows the routes.
+				l.stop()
+				target.links = slices.DeleteFunc(target.links, func(other *link) bool { return other == l })
+			}
+		})
 		if time.Since(startedAt) > maxRedialDelay {
 			delay = minRedialDelay
 		}
 		if !wakeup.Sleep(ctx, delay) {
 			return
 		}
-		t.service.options.Logger.Debug("no stream for deliveries", "destination_node", l.node.ID, "error", err)
+		s.options.Logger.Debug("no stream for deliveries", "destination_node", l.node.ID, "error", err)
 	}
 }
 
-func (t *term) runStream(ctx context.Context, target *destination, l *link) error {
-	options := &t.service.options
+func (s *Service) runStream(ctx context.Context, target *destination, l *link) error {
+	options := &s.options
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialing, cancelDialing := context.WithTimeout(ctx, dialTimeout)
@@ -158,7 +198,7 @@ func (t *term) runStream(ctx context.Context, target *destination, l *link) erro
 	queue := make(messageQueue, maxQueuedCount)
 	go writeMessages(ctx, connection, queue)
 	reader := &messageReader{input: bufio.NewReader(connection)}
-	server, err := t.service.upgradeConnection(connection, reader.input, target.id, l.node.AdminAddress)
+	server, err := s.upgradeConnection(connection, reader.input, target.id, l.node.AdminAddress)
 	for err == nil {
 		var received answer
 		if err = connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err == nil {
@@ -171,10 +211,14 @@ func (t *term) runStream(ctx context.Context, target *destination, l *link) erro
 		switch receipt := received.Receipt; {
 		case err != nil:
 		case receipt == nil:
-			t.update(func() { t.setLeaderEpoch(target, l, queue, received.LeaderEpoch) })
+			s.update(func() { s.setLeaderEpoch(target, l, queue, received.LeaderEpoch) })
 		case receipt.ID == target.id:
 			options.Clock.ObserveHybrid(time.Unix(0, receipt.Time))
-			t.update(func() { t.dispatcher.HandleReceipt(*receipt) })
+			s.update(func() {
+				if s.term != nil {
+					s.term.dispatcher.HandleReceipt(*receipt)
+				}
+			})
 		}
 	}
 	return err

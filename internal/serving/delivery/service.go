@@ -4,6 +4,9 @@
 // A source keeps a stream to the admin port of its destination's primary, and while it has
 // payments for that shard, to its other voters too. The winner of an election announces
 // itself on its stream, so a failover waits for no handshake, timeout or store.
+//
+// A burst of handshakes with all shards delays a primary's heartbeats, which causes the next election.
+// Streams therefore outlast the epochs of both ends, and those in reserve are opened at a limited rate.
 package delivery
 
 import (
@@ -12,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/channel"
@@ -43,48 +48,56 @@ type Options struct {
 
 // Service is safe for concurrent use.
 type Service struct {
-	options   Options
-	ctx       context.Context
-	createdAt time.Time
-	tasks     sync.WaitGroup
+	options     Options
+	ctx         context.Context
+	createdAt   time.Time
+	tasks       sync.WaitGroup
+	dialLimiter *rate.Limiter
 	// hasUnconfirmed is true if WaitUntilConfirmed may have to wait.
 	hasUnconfirmed atomic.Bool
 
 	mutex sync.Mutex
 	// term is nil unless the node leads, or has just done so.
 	term *term
+	// ledAt is when the node was last seen to lead the epoch of a term.
+	ledAt        time.Duration
+	destinations map[int]*destination
 	// finished holds the OnDone of waiters, which run once the mutex is released.
 	finished  []func()
 	isStopped bool
 }
 
-// term is the dispatcher of one epoch with its streams, and implements outbox.Effects. Service.mutex guards it.
+// term is the dispatcher of one epoch, and implements outbox.Effects. Service.mutex guards it.
 type term struct {
 	service    *Service
 	epoch      gtid.Epoch
 	dispatcher *outbox.Dispatcher
 	ctx        context.Context
 	stop       context.CancelFunc
-	// ledAt is when the node was last seen to lead epoch.
-	ledAt        time.Duration
-	destinations map[int]*destination
+	// hasSurveyed is set once a call has committed. The dispatcher's first is its survey.
+	hasSurveyed bool
 }
 
 // New returns a Service that lasts until ctx ends.
 func New(ctx context.Context, options Options) *Service {
-	return &Service{options: options, ctx: ctx, createdAt: time.Now()}
+	return &Service{options: options, ctx: ctx, createdAt: time.Now(), destinations: map[int]*destination{}, dialLimiter: rate.NewLimiter(dialRate, dialBurst)}
 }
 
 // Run starts a dispatcher for each epoch that the node leads, and returns once all has stopped.
 func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		progress := s.options.Executor.Progress()
-		s.update(func() { s.getTerm(progress.LeaderEpoch) })
+		s.update(func() {
+			if s.getTerm(progress.LeaderEpoch); s.term == nil && s.getUptime()-s.ledAt >= idleTimeout {
+				s.closeStreams()
+			}
+		})
 		s.waitForRoleChange(ctx, progress.LeaderEpoch)
 	}
 	s.update(func() {
 		s.isStopped = true
 		s.endTerm()
+		s.closeStreams()
 	})
 	s.tasks.Wait()
 	return nil
@@ -129,13 +142,16 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 		return nil
 	}
 	s.endTerm()
-	t := &term{service: s, epoch: epoch, ledAt: s.getUptime(), destinations: map[int]*destination{}}
+	t := &term{service: s, epoch: epoch}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{
 		Shard: s.options.Shard, Epoch: epoch, GetSlots: s.getSlots, Effects: t,
 		GetPublishedEpoch: func(shard int) gtid.Epoch { return s.options.GetRoutes().GetPublishedEpoch(shard) },
 	})
-	s.term = t
+	s.term, s.ledAt = t, s.getUptime()
+	for _, target := range s.destinations {
+		target.checkAt, target.awaitedAt = 0, 0
+	}
 	s.tasks.Go(t.run)
 	return t
 }
@@ -157,8 +173,8 @@ func (t *term) run() {
 		t.update(func() {
 			now := s.getUptime()
 			if isLeading {
-				t.ledAt = now
-			} else if now-t.ledAt > timeouts.Default.CreditTimeout {
+				s.ledAt = now
+			} else if now-s.ledAt > timeouts.Default.CreditTimeout {
 				s.endTerm() // It has outlasted the waiters of its epoch.
 				return
 			}
@@ -186,7 +202,12 @@ func (t *term) update(change func()) {
 func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
 	t.service.tasks.Go(func() {
 		err := t.service.options.Executor.ExecuteCall(t.ctx, call)
-		t.update(func() { done(err == nil) })
+		t.update(func() {
+			if done(err == nil); err == nil && !t.hasSurveyed {
+				t.hasSurveyed = true
+				t.reportOpenStreams()
+			}
+		})
 	})
 }
 
@@ -225,7 +246,7 @@ func (t *term) mayOpenSoon(shard int) bool {
 	if !t.dispatcher.IsUnconfirmed(shard) {
 		return false
 	}
-	target, now := t.getDestination(shard), t.service.getUptime()
+	target, now := t.service.getDestination(shard), t.service.getUptime()
 	if target.awaitedAt == 0 || now-target.awaitedAt > waitInterval {
 		target.awaitedAt = now
 	}
