@@ -72,6 +72,19 @@ write_settings() {
 	done
 }
 
+# print_controllers HOST HOST HOST prints a cluster file's controllers, one in each zone.
+print_controllers() {
+	local zones=(home-a home-b home-c) index=0 machine
+	echo controllers:
+	for machine; do
+		echo "  - {id: c$((index + 1)), host: $machine, region: home, zone: ${zones[index]},"
+		echo "     admin: {address: '$machine:10000', listen: '0.0.0.0:10000'},"
+		echo "     store_client: {address: '$machine:10001', listen: '0.0.0.0:10001'},"
+		echo "     store_peer: {address: '$machine:10002', listen: '0.0.0.0:10002'}}"
+		index=$((index + 1))
+	done
+}
+
 # start_gateway BINARY DIRECTORY NODE_ADDRESS runs a gateway until the script exits, and adds its address to extra_arguments.
 start_gateway() {
 	"$1" gateway --address "$3" --listen 127.0.0.1:0 \

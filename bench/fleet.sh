@@ -41,15 +41,9 @@ print_distant_hosts() {
 }
 
 print_cluster_file() {
-	local zones=(home-a home-b home-c home-a home-b) index machine
-	printf 'cluster_id: fleet\nshard_count: %d\ncontrollers:\n' $((${#machines[@]} * group_shards / group_size))
-	for index in 0 1 2; do
-		machine=${controllers[index]}
-		echo "  - {id: c$((index + 1)), host: $machine, region: home, zone: ${zones[index]},"
-		echo "     admin: {address: '$machine:10000', listen: '0.0.0.0:10000'},"
-		echo "     store_client: {address: '$machine:10001', listen: '0.0.0.0:10001'},"
-		echo "     store_peer: {address: '$machine:10002', listen: '0.0.0.0:10002'}}"
-	done
+	local zones=(home-a home-b home-c home-a home-b) index
+	printf 'cluster_id: fleet\nshard_count: %d\n' $((${#machines[@]} * group_shards / group_size))
+	print_controllers "${controllers[@]}"
 	echo hosts:
 	for index in "${!machines[@]}"; do
 		case $((index % group_size)) in
