@@ -58,7 +58,7 @@ Not tried: a chain through the child's voters, as a region's readers form, which
 ## Many splits
 
 `split-shard all` took 8 shards of three voters to 16 under payments between shards, with 48 to 51% of the load moving in the four shards that were read, and the benchmark's check passed.
-The second round, to 32, stalled at 26 shards: about 100 nodes at 3.5% of a core each exceeded the test's four cores, and the store lost its quorum. So 64 to 256 has not run with processes.
+The second round, to 32, stalled at 26 shards: about 100 nodes at 3.5% of a core each exceeded the test's four cores, and the store lost its quorum. The [growth to 256 shards](growth-to-256-shards.md) ran on separate machines.
 Planning 64 children of 29 nodes takes under 0.4 s.
 
 A fleet that has doubled twice consists of three quarters spare nodes, and each controller polled all of them every second: 5,568 polls beside a monitor that is limited to 600.
@@ -66,7 +66,4 @@ Settled spare nodes are now polled in turn, about 200 a second. That was reasone
 
 ## On separate machines
 
-Two questions that one machine cannot answer:
-
-1. Does `split-shard all` take 64 shards to 256 under payments between shards, with every balance right? That needs 768 processes.
-2. Does a split with snapshots meet its targets at 40,000 payments/s when each node has a disk of its own?
+The question that one machine cannot answer: does a split with snapshots meet its targets at 40,000 payments/s when each node has a disk of its own?
