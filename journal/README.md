@@ -24,6 +24,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Splitting a shard by forking its log](split.md)
 - [Forced failovers around a fork](failovers-around-forks.md)
 - [The split as an operation](split-operation.md)
+- [From 64 shards to 256](growth-to-256-shards.md)
 - [Freeing the other side's data after a split](split-cleanup.md)
 - [Backups and change feeds across a split](split-backups-and-feeds.md)
 - [Where primaries run](placement.md)

@@ -246,7 +246,7 @@ Did those features, the route subscriptions and the gateway's ticks cost the mai
 | Pipelined capacity (1,000/s) | 437 | 230 | 435 | 398 | 456 | 430 |
 | Median; p99 at 40,000/s (ms) | 6.1; 17.3 | 7.2; 15.4 | 4.8; 8.2 | 5.2; 9.5 | 4.8; 9.7 | 4.9; 9.5 |
 
-In both quiet pairs the later commit had 6 to 8% less capacity, and a worst gap that was 3 to 5 ms longer. Two pairs do not prove that, and no cause was sought. The counting for `top`, the admission of each account and the check of a slot's owner are new on that path.
+In both quiet pairs the later commit had 6 to 8% less capacity, and a worst gap that was 3 to 5 ms longer. Two pairs do not prove that, and no cause was sought. The counting for `top`, the admission of each account and the check of a slot's owner are new on that path. The fall of the capacity [did not recur](executor-cache-misses.md#the-fall-did-not-recur) in four further pairs.
 
 On earlier builds, runs with 19 and 44% withheld were about 7 and 91% late. Three runs of 0.4.0 between them, with 8, 17 and 41% withheld, were about 6, 34 and 72% late.
 
