@@ -42,6 +42,7 @@ func (sp *splitter) isGapAllowed() bool {
 func (c *cluster) excludeUnsharedPayments() (hasGap bool) {
 	var unshared []frame.Frame
 	for _, sp := range c.splits {
+		sp.checkGap()
 		unshared = append(unshared, sp.listUnsharedFrames()...)
 	}
 	c.payers.payments = slices.DeleteFunc(c.payers.payments, func(p *payment) bool {

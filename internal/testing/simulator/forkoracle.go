@@ -170,13 +170,16 @@ func (s *simulation) listSharedEnds(chosen gtid.GTID, fenced map[*simulation][]*
 }
 
 // isSharedFrame reports whether p, after a forced failover that has committed nothing yet, may take position from the other
-// side of a split: the source has committed it before the fork.
+// side of a split: that side has committed it before the fork.
 func (c *checker) isSharedFrame(p *process, position gtid.Position) bool {
 	origin := p.getOriginEpoch()
 	return c.hasSplits() && !origin.IsForked() && c.findBranch(origin).commitEpoch == 0 && slices.ContainsFunc(c.clusterShard.cluster.splits, func(sp *splitter) bool {
-		generation := sp.request.ChildEpoch.Generation()
-		return sp.findOtherSide(c.simulation) != c.simulation && origin.Generation() >= generation && position.Epoch.Generation() < generation &&
-			(sp.child.checker.branches[0].contains(position) || sp.findOtherSide(c.simulation).checker.contains(position))
+		other, generation := sp.findOtherSide(c.simulation), sp.request.ChildEpoch.Generation()
+		if other == c.simulation || origin.Generation() < generation || position.Epoch.Generation() >= generation {
+			return false
+		}
+		// The source stays in its generation after the fork.
+		return sp.child.checker.branches[0].contains(position) || other.checker.contains(position) && (other == sp.child || position.Sequence <= sp.findForkSequence())
 	})
 }
 

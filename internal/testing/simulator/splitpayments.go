@@ -174,7 +174,12 @@ func (c *cluster) mayRefuseFork() bool {
 func (l *ledger) isOwner(t transaction, key string) bool {
 	owners := l.slots.ListOwners(hashslot.Compute([]byte(key)))
 	index := slices.Index(owners, t.shardIndex)
-	return index >= 0 && (index == len(owners)-1 || t.id.Sequence < l.forkSequences[owners[index+1]] || l.shards[owners[index+1]].checker.contains(t.frame.Position()))
+	if index < 0 || index == len(owners)-1 {
+		return index >= 0
+	}
+	child, position := owners[index+1], t.frame.Position()
+	isInGap := l.shards[child].checker.contains(position) && !l.shards[t.shardIndex].checker.contains(position)
+	return t.id.Sequence < l.forkSequences[child] || isInGap
 }
 
 // listOwners returns the shards that have owned key.
