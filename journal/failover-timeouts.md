@@ -66,4 +66,57 @@ On an idle machine, with go-redis through a gateway at 40,000/s and TLS, three r
 | longest wait in each run, which has three stopped winners (ms) | **618**, 64, 278 | 70, 69, **283** |
 
 **12 ms gains nothing there**, so the timeout stays 15, and the median misses 25 by 1 ms. The wait for processors probably raises the timeout above both; I did not record it. On a machine that was half busy, 12 ms did give a median of 21 ms in place of 25.
-In the run with 618 ms no gap exceeded 67 ms, but payments stayed late for over half a second after two of the three double failures. I did not find the cause.
+In the run with 618 ms no gap exceeded 67 ms, but payments stayed late for over half a second after two of the three double failures. I did not find the cause then. [The stall run's entry](stall-run.md#a-winner-that-fails-too) has it.
+
+## No healthy successor
+
+Gaps of 315 to 497 ms at a zone's loss and on a noisy host [fitted](where-the-time-goes.md#table-3-the-fleet) the timeout of 300 ms for a primary without a healthy successor. That was an inference, so `primary_lost` now names the timeout that expired.
+One stall or fsync of over 20 ms makes a voter unhealthy for a second. So voters that work 93% of the time can all count as unhealthy, and a dead primary was then treated like a stalled one.
+
+The simulator gave each of five voters random stalls for 13 s, and then cut the primary's power, with six seeds for each cell. A cell has the worst gap at that failure in ms, and the share of the last 10 s before it that was late, in percent.
+Time is late from 42 ms after the last acknowledgement. Six seeds rank only large differences.
+
+| timeout without a healthy successor | fsyncs of 20-40 ms, 7% of the time | stalls of 10-40 ms, 8% | 10-100 ms, 12% | 20-60 ms, 29% | 50-200 ms, 29% |
+|---|---|---|---|---|---|
+| 300 ms, as before | 333; 0 | 329; 0 | 402; 2.4 | 425; 3.1 | 450; 21 |
+| 15 ms, as with one | 25; 0 | 27; 0 | 55; 0.4 | 79; 1.7 | 107; 8.6 |
+| 50 ms | 60; 0 | 75; 0 | 63; 2.0 | 107; 3.6 | 205; 14 |
+| Twice the primary's longest stall of the last 2 to 4 s, from 50 to 300 ms | 60; 0 | 112; 0 | 222; 2.9 | 185; 2.9 | 450; 19 |
+| **50 ms, or 300 if the primary stalls for 12% of the time** (kept) | 60; 0 | 75; 0 | 335; 2.8 | 425; 3.1 | 450; 21 |
+
+The simulator prefers 15 ms everywhere, with up to 480 elections a minute. But its elections take no processor time, and real ones on starved hosts took [84 to 197 ms](where-the-time-goes.md#table-1-the-production-run-at-a68cdafa) at the median.
+`TestStarvedVotersDoNotElectInALoop` stands for those, and both 50 ms and twice the longest stall fail it: on such a machine one stall follows another with no heartbeat between them, so the silence has no useful bound.
+The kept design passes it, and changes nothing for a primary that stalls that often. **There a failure still costs 300 to 450 ms**, and so it does [while requests are late](../docs/overload.md). Whether the runs on separate machines were in either state is not known.
+
+Five real voters on four cores and tmpfs took 5,000 payments/s for 48 s, with four power losses of the primary. A script stopped each voter in turn for 30 ms in every 520. Two runs each, in turn, and all checks passed:
+
+| | before | after |
+|---|---|---|
+| Gaps, seed 1 (ms) | 98, 34, 315, 315 | 70, 63, 67, 63 |
+| Gaps, seed 2 | 346, 283, 67, 274 | 62, 68, 60, 62 |
+| Late (%) | 1.47, 2.02 | 0.19, 0.14 |
+| Unplanned elections | 3, 3 | 3, 4 |
+
+My first version took the share from `StalledPercent`, and changed nothing in the simulator. That figure includes every late tick, and so is high even on an idle simulated voter. Only stalls of 5 ms count now.
+
+## A candidate that resumes
+
+In 2 of 48 double failures on an idle machine, and 2 of 23 on busy cores, writes stopped for another 90 to 120 ms just when the stopped voters resumed.
+The candidate read of the primary that had been elected meanwhile, in an epoch below its own, and so kept its campaign. It answered the gateway's watch with that primary's epoch and its own address.
+The gateway took that for a campaign against the working primary, and moved its requests there for 100 ms. No voter would have voted for it.
+
+A node now names itself only while it runs against the newest primary that it knows. I inferred the cause from the nodes' logs of one such case and the gap's length. A scenario fails without the fix.
+
+## What the wait for processors costs
+
+On an idle machine, with go-redis through a gateway at 40,000/s on 16 cores for the cluster, the primary's timeout was 16 to 20 ms in all 24 failures, and never 15: healthy voters wait 64 to 80% as long as they run.
+A build that ignores that wait alternated with it, in runs of 25 s with eight double failures each. Both preceded the fix for the candidate that resumes, whose gaps are left out.
+
+| | default | always 15 ms |
+|---|---|---|
+| First gap, where the winner stopped after its first commit (ms) | 25.3, 27.4, 27.0, 26.5, 26.2 | 22.7, 22.8, 25.1 |
+| Gaps if it stopped at the start of its campaign | 45 to 63 | 35 to 52 |
+| If it stopped once its epoch was established | 52 to 63 | 49 to 57 |
+| Longest wait in that run | 78 | 66 |
+
+So the rule costs about 3 ms for each failover there. Starting it at a ratio of 1 in place of 0.6 would regain most of that. I did not, because it shortens the timeout by up to 10 ms on moderately shared cores, and that side was not measured.

@@ -59,4 +59,16 @@ One run had shown payments that stayed late for 618 ms after a gap of 67. It did
 That run's start showed a candidate: while the pools opened their connections, payments waited for up to 270 ms between go-redis and the gateway. A gap that is longer than any before makes the pools grow in the same way.
 
 Linux doubles a process's descriptor table on demand, and each doubling from 256 to 4,096 stopped the allocation of descriptors for 24 to 39 ms here. Gateways and nodes now grow the table at their start.
-An application has the same pauses, unless its pools have been that large before. Whether this was the cause is not proven.
+An application has the same pauses, unless its pools have been that large before.
+
+The larger part is the library's own work. In the warm-up of each of six later runs on an idle machine, payments waited for up to 790 ms between go-redis and the gateway, while the shard committed the slowest of them within 10 ms.
+To tell the two apart, 50 go-redis 9.24 clients on two cores opened 80 connections each at once, and sent one `PING` on each. The server had two other cores. Three runs of each, in turn:
+
+| ms until all 4,000 are answered | the gateway | a stub that answers every command at once |
+|---|---|---|
+| Unchanged | 732, 746, 766 | 779, 835, 815 |
+| The application has grown its descriptor table | 610, 619, 589 | 642, 607, 742 |
+
+The application used 1.1 to 1.4 s of processor time in each, or 300 µs for a connection. **No server can remove that.** A pool opens a connection for each payment that waits, so at 40,000/s each millisecond of a gap beyond
+the longest so far costs the application 12 ms of processor time, which delays further payments. That is a limit of pools with one request on each connection, and [the manual](../docs/clients.md#longest-wait-of-an-application) states it.
+The run with 618 ms had no trace, so that it was such a case remains an inference.
