@@ -30,8 +30,9 @@ func (e *Elector) HandleVoteRequest(v *View, candidate string, request VoteReque
 		return actions // Only an operator's recovery starts a generation, and it makes a new origin (S3).
 	}
 	isRepeated := request.Epoch == e.vote.Request.Epoch && request.Incarnation == e.vote.Request.Incarnation
-	// The candidate's pre-votes concerned an older leader than this node's working one.
-	isOutdated := request.ReplacedEpoch < v.LeaderEpoch && v.LeaderEpoch == v.PromisedEpoch && !e.hasPreVoted
+	// The candidate's pre-votes concerned an older leader than this node's working one. A leader
+	// that has yet to commit may have lost its other voters to that candidate, so it counts as none.
+	isOutdated := request.ReplacedEpoch < v.LeaderEpoch && v.LeaderEpoch == v.PromisedEpoch && !e.hasPreVoted && !e.IsAwaitingFirstCommit()
 	if !isRepeated && (request.Epoch <= v.PromisedEpoch || isOutdated) {
 		return actions
 	}

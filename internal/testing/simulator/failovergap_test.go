@@ -89,6 +89,28 @@ func TestStalledVoterRunsOnNoOldPreVotes(t *testing.T) {
 	}, useOnlyVoters, useSteadyLoad)
 }
 
+// The first-ranked candidate's requests arrive just after another has won, and before one voter has heard of that.
+// The winner cannot commit without that voter, and the candidate cannot win without the winner or its follower.
+func TestCandidateThatOvertakesUncommittedWinnerGetsItsVotes(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		candidate := s.others[0]
+		s.preferHostOf(candidate)
+		s.runFor(time.Second)
+		failedAt := s.now
+		hasWinner := false
+		s.network.interceptMessage = func(from, to *node, message protocol.Message) (isDropped bool) {
+			return !hasWinner && (from == candidate && to != from || message.Announcement != nil)
+		}
+		s.interruptAtEvent(shard.EventEstablished, s.primary.powerOffIndefinitely, func(winner *node) {
+			hasWinner = true
+			s.network.cutBothWays(winner.index, removeNodes(s.others, candidate, winner)[0].index, 10*time.Millisecond)
+		})
+		s.runFor(failedAt + 60*time.Millisecond - s.now)
+		s.expect(s.clients.lastWriteSentAt > failedAt, "a write is acknowledged within 60ms")
+	}, useOnlyVoters, useSteadyLoad)
+}
+
 // The candidate stops before its first request. It resumes in a later epoch than the primary that was elected meanwhile.
 func TestResumedCandidateDrawsNoClientFromLaterPrimary(t *testing.T) {
 	t.Parallel()
