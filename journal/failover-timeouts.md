@@ -120,3 +120,12 @@ A build that ignores that wait alternated with it, in runs of 25 s with eight do
 | Longest wait in that run | 78 | 66 |
 
 So the rule costs about 3 ms for each failover there. Starting it at a ratio of 1 in place of 0.6 would regain most of that. I did not, because it shortens the timeout by up to 10 ms on moderately shared cores, and that side was not measured.
+
+## Two candidates that split the voters
+
+In a gray run, one capped link made 6,405 payments late, with a gap of 160 ms, where the next made 428 late. The logs showed two campaigns that began 1 ms apart. The earlier and lower one won with voters A and B.
+A then also voted in the higher epoch, so the winner could not commit. But the winner and B ignored the later candidate, since it had not heard of their new primary.
+That candidate won with A and the old primary instead, and so had to copy the old primary's longer log over the capped link. Had the old primary been dead, neither side would have had a majority until a campaign timed out.
+
+A voter now ignores such a candidate only once it has seen its primary's epoch commit. Either a majority then has that epoch's first frame, or all voters answer the later candidate. The price is a second election of a few
+milliseconds where the first would just have committed. A scenario with that split writes again within 60 ms of the failure under 100 timings, and does not without the change. The race is too rare for a run to show the gain.
