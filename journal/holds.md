@@ -35,6 +35,7 @@ With a million holds that time out at one moment, half of them on one account, a
    A voter now asks every 100 ms until it has a majority, and does not wait for the rest. With the first change alone, the longest of 13 runs took 1.5 s, but only one is known to have elected that voter.
    That only shortened the window. A deadline from the horizon could be early, since the first readings can move that far ahead. So such a primary now places no hold: it answers `UNCERTAIN cause=clock` and stores nothing.
    A new shard would meet that refusal, so holds first wait for the readings, for 1 s in all. The price is that a primary which cannot reach a majority's admin ports after its start takes no holds.
+   In 12 more runs, one of which elected that voter, no hold was refused, and the longest took 1.7 s.
 
 Holds from before that outage had 2 s left, and ended 1.0 to 3.2 s after the first write. That is within the promise, which excludes the time without a primary.
 
