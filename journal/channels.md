@@ -43,7 +43,24 @@ What is left is the destination's journal, 230 bytes of which 100 are the memo, 
 Sharing the hash tag between an entry's keys would save about 35 bytes, and was not tried.
 
 On 64 shards of three voters, 16,000 payments between 128,000 tags were read back and all replicas agreed. A second such run outlasted its check's timeout, and `cascade reconcile` then accounted for every debit of all 4,032 channels.
-Those 192 nodes shared 16 cores of a saturated machine, with medians of 0.4 to 3.7 s for either kind of payment, so **the ratios on 64 shards are not measured**. Expect them to be worse: at 40,000/s a frame has two entries for each channel, and each delivery is a transaction.
+Those 192 nodes shared 16 cores of a saturated machine, with medians of 0.4 to 3.7 s for either kind of payment, so they gave no ratios.
+
+### The cost grows with the number of destinations
+
+The question for separate machines: does a payment cost more if a shard pays many shards than if it pays one? The same cluster ran both, at 10,000 payments/s a shard: once as pairs of shards that pay only each other, and once with every shard paying all others.
+Each machine had four nodes, of shards with three voters. Cores are those of a primary, and another voter took 0.27 to 0.36 in every case.
+
+| | 16 shards: cores | median (ms) | 64 shards: cores | median (ms) |
+|---|---|---|---|---|
+| To another slot of the same shard | 0.53 | 5.4 | 0.63, 0.64 | 7.2, 12.8 |
+| In pairs | 0.75, 0.76, 0.77 | 13.4, 12.7, 13.5 | 0.77 | 15.6 |
+| To all others | 1.13, 1.13, 1.16 | 23.2, 26.2, 23.3 | not measured | |
+
+**With 15 destinations a primary needs half as much again, and a payment takes 1.8 times as long.** A frame then has two entries for each channel, as it has with 63 destinations at 40,000/s. Each delivery is a message, a transaction and a receipt.
+The tunnel between these machines makes packets dearer than a real network does, and one generator served all 16 shards where the pairs had eight processes. Nothing was tried against it. Delaying deliveries would trade latency for cores.
+
+The runs on 64 shards needed 16 generators, and I lost those to all shards twice. First the generators' concurrent `verify` commands kept replacing each other's checksums. Then they started up to 46 s apart, and overlapped the next run.
+In that run a primary took 0.95 core for 1,900 payments/s to all shards and 3,600 to one. I stopped the cluster with checks still running. Those that finished had passed.
 
 ## Latency
 

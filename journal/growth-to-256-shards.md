@@ -4,7 +4,7 @@
 
 Does `split-shard all`, run twice, take 64 shards to 256 under payments between shards, with every balance right? With three voters a shard that needs 768 processes. On four cores, [about 100 had stalled](split-operation.md#many-splits).
 
-The load was 3,200 payments/s from one Go client, 80% of them to another of the first 64 shards, between 128,000 hash tags. [performance.md](../docs/performance.md#splits) has the commands.
+The load was 3,200 payments/s from one Go client, 80% of them to another of the first 64 shards, between 128,000 hash tags. [performance.md](../docs/performance.md#from-64-shards-to-256) has the commands.
 
 ## Too few machines
 

@@ -67,3 +67,7 @@ Settled spare nodes are now polled in turn, about 200 a second. That was reasone
 ## On separate machines
 
 The question that one machine cannot answer: does a split with snapshots meet its targets at 40,000 payments/s when each node has a disk of its own?
+
+It does. Five voters and five spare hosts had a machine each, and [performance.md](../docs/performance.md#splits-on-separate-machines) has the three runs. No payment was late, the moved slots paused for 11 to 14 ms,
+and the others for 3 to 5, which is about the interval between frames. All five receivers needed a snapshot, and did not pace their writes. So the shared disk caused the earlier misses.
+The machines were the quietest of a larger set, and the shard had no distant nodes.
