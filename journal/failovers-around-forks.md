@@ -71,4 +71,8 @@ The second was an expected failure that built the different ends by hand, below 
 X16 has only `TestCreditsThatOnlyAnHeirHasArePaidOnce`, which runs the commands and dispatchers without replication.
 
 No seed ends early for a source with two histories any more. That needs a forced failover of the child, `--allow-unshared`, or a canceled copy, whose nodes the simulator then switches off.
-My first ledger for seeds with unshared frames failed 6 seeds by its own fault: it read the inherited frames of canceled children, and a shared frame once for each child.
+My first ledger for seeds with unshared frames failed 10 of 100 seeds by its own fault: it read the inherited frames of canceled children, and a shared frame once for each child.
+With that corrected, one of the ten showed the partial group above, and passes with its fix.
+
+At 77ded001, 100 seeds each of six cluster tests passed. Those of `TestImposedForkSeeds` had 68 records in joint recoveries, 19 refusals, and 9 allowed gaps, beside which 2,678 payments were checked and 66 were not.
+An heir's repair ran 10 times, but only once after its second forced failover, and 8 times in an earlier run. So the mutants of X15 and X16 use scenarios, and not seeds.

@@ -74,7 +74,7 @@ func TestSplitPaymentSeeds(t *testing.T) {
 
 func TestImposedForkSeeds(t *testing.T) {
 	t.Parallel()
-	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs", "repeated_repair_by_heirs", "joint_recovery", "refused_unshared_ends", "unshared_payment")
+	runClusterSeeds(t, RunImposedForks, "imposed_fork", "repair_by_heirs", "second_failover_of_child", "joint_recovery", "refused_unshared_ends", "unshared_payment")
 }
 
 func TestAccountSeeds(t *testing.T) {

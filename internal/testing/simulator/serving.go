@@ -219,6 +219,9 @@ func formatReply(encoded []byte) string {
 
 // sendProbe makes a write that is no payment, from which the checks of one shard learn whether it accepts any.
 func (s *server) sendProbe() {
+	if !s.hasSlots() {
+		s.failf("H3", "node=%s leads a child that has no slots", s.id)
+	}
 	s.submitRequest("INCR "+s.clusterShard.cluster.findTag(s.clusterShard.shardIndex)+"probe", func(string) {})
 }
 

@@ -368,7 +368,9 @@ func (c *cluster) finishSplits() {
 		}
 	}
 	for _, sp := range c.splits {
-		sp.checkGap()
+		if sp.checkGap(); sp.child.clusterShard.hasLostRepair {
+			c.statistics["second_failover_of_child"]++
+		}
 	}
 }
 
