@@ -76,3 +76,11 @@ With that corrected, one of the ten showed the partial group above, and passes w
 
 At 77ded001, 100 seeds each of six cluster tests passed. Those of `TestImposedForkSeeds` had 68 records in joint recoveries, 19 refusals, and 9 allowed gaps, beside which 2,678 payments were checked and 66 were not.
 An heir's repair ran 10 times, but only once after its second forced failover, and 8 times in an earlier run. So the mutants of X15 and X16 use scenarios, and not seeds.
+
+## A credit beside its refund
+
+Seed 3100000014 of `TestLossSeeds` had a payment both credited and refunded. A forced failover had kept a deposed primary's credit, which its lost successor had rejected. The survivors look the same whether or not that successor existed,
+so only the source can show it. The channel stopped, and the seed failed in the check before the operator's repair. With that check passed, the audit found the other outcome behind the lost credits, and the replay reversed it.
+
+The oracle already allowed that state before a repair, but only in seeds with accounts, and there for any credit from before a lossy recovery. It now allows it in all seeds, and only if another history of that shard has committed other frames in the credit's place. After the repair it allows nothing.
+Later commits have changed what that seed does, so `TestRepairReversesCreditBehindLostCredits` keeps the case. At 610e8c65 the seed passes with the new oracle.

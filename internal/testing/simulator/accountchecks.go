@@ -107,11 +107,14 @@ func (l *ledger) breaksRule(moved *leg, t transaction) bool {
 	return moved.from.currency != moved.to.currency || payee.freeze&frozenCredit != 0
 }
 
-// awaitsReversal reports whether credit is one that a forced failover has kept from before it. A deposed primary may have made it
-// while its successor, which is lost, refused the payment for a freeze. Only the repair takes it back.
+// awaitsReversal reports whether credit is one that a forced failover has kept from before it, although another history of its shard has
+// committed other frames in its place. That one may have refused the payment, which no survivor can know. Only the repair takes the credit back.
 func (l *ledger) awaitsReversal(credit transaction) bool {
-	last := l.shards[credit.shardIndex].checker.getLastCommitted()
-	return l.payers.holders != nil && l.hasLostWrites[credit.shardIndex] && credit.id.Epoch.Generation() < last.Epoch.Generation()
+	checker, position := &l.shards[credit.shardIndex].checker, credit.frame.Position()
+	return credit.id.Epoch.Generation() < checker.getLastCommitted().Epoch.Generation() && slices.ContainsFunc(checker.branches, func(b *branch) bool {
+		last := b.getLastCommitted()
+		return !b.contains(position) && checker.findAncestor(position, last.Sequence) != last
+	})
 }
 
 func (c *accountChecker) getClockSpread() time.Duration { return c.maxClockOffset - c.minClockOffset }
