@@ -129,3 +129,15 @@ That candidate won with A and the old primary instead, and so had to copy the ol
 
 A voter now ignores such a candidate only once it has seen its primary's epoch commit. Either a majority then has that epoch's first frame, or all voters answer the later candidate. The price is a second election of a few
 milliseconds where the first would just have committed. A scenario with that split writes again within 60 ms of the failure under 100 timings, and does not without the change. The race is too rare for a run to show the gain.
+
+## A copy over the bad link
+
+The next gray run had a gap of 215 ms at 10% loss, with 7,850 late payments. The candidate's first winning votes included the old primary's, so it chose that log, which is always the longest, and began to copy it over the lossy link.
+It gave up after 160 ms, although by then it had all five votes, and any three others would have won without those uncommitted frames. The next candidate needed 9 ms. The 160 ms above ended in the same copy, so the split was only half of that cause.
+
+**This is open**, and `TestCandidateCopiesNoLogOverBadLinkOfOldPrimary` shows it. Neither design below is built, since both change how an election chooses its log, and no time was left to check that.
+
+| design | cost |
+|---|---|
+| If the winning log is the suspected primary's, and its vote lacks the missing frames, wait about one round trip for other votes. | One more timeout, which a shard with only that quorum always pays. |
+| Begin the copy, but choose again once the votes win without the old primary. | The frames copied so far may have to be discarded within the campaign. |
