@@ -70,6 +70,8 @@ var paymentStatuses = [...]struct {
 	paymentImported:      {name: "imported"},
 }
 
+func (s paymentStatus) isDecline() bool { return s != paymentOK && s != paymentSent && s < paymentHeld }
+
 // isPayeeRefusal reports whether checkCredit can return s.
 func (s paymentStatus) isPayeeRefusal() bool {
 	return s >= paymentUnknownTo && s <= paymentNotInteger || s == paymentOtherCurrency || s == paymentFrozenTo
@@ -82,7 +84,7 @@ func (s paymentStatus) getReply() replyError { return paymentStatuses[s].reply }
 
 func findDeclineStatus(reply replyError) (status paymentStatus, found bool) {
 	for status := paymentInsufficient; status < paymentHeld; status++ {
-		if status != paymentSent && status.getReply().trimFinalSuffix() == reply.trimFinalSuffix() {
+		if status.isDecline() && status.getReply().trimFinalSuffix() == reply.trimFinalSuffix() {
 			return status, true
 		}
 	}

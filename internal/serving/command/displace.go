@@ -208,8 +208,8 @@ func (e *execution) overrideDecline(route paymentRoute, entry *channel.Entry, st
 		return false
 	}
 	record, err := decodePaymentRecord(stored)
-	terms := newEntryTerms(entry)
-	if err != nil || record.status == paymentOK || record.status == paymentSent || !bytes.Equal(record.terms, terms.append(nil, entry.Key)) {
+	terms, termsErr := record.decodeTermsForEntry(entry)
+	if err != nil || termsErr != nil || !record.status.isDecline() || !bytes.Equal(terms.append(nil, entry.Key), newEntryTerms(entry).append(nil, entry.Key)) {
 		return false
 	}
 	e.putMovedRoute(entry.Key, route)

@@ -55,10 +55,7 @@ func (e *execution) addExportedBalance(page *scanPage, key []byte, value storedV
 }
 
 func (e *execution) addExportedPayment(page *scanPage, key []byte, value storedValue) error {
-	record, terms, err := decodePayment(key, value)
-	if err == nil && record.status != paymentOK && record.status != paymentHeld {
-		err = e.updateRecord(key, &record)
-	}
+	record, terms, err := e.readPresentPayment(key, value)
 	if err == nil && (record.status == paymentOK || record.status == paymentSent) {
 		page.items.WriteRequest([][]byte{
 			key, terms.from, terms.to, formatInteger(terms.amount), formatInteger(record.timeMs), terms.memo, []byte(record.status.String()), formatInteger(int64(record.gtid.Sequence)),

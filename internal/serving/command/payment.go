@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -39,6 +40,16 @@ type paymentTerms struct {
 // newEntryTerms returns the terms of the request that has made entry.
 func newEntryTerms(entry *channel.Entry) paymentTerms {
 	return paymentTerms{amount: entry.Amount, from: entry.From, to: entry.To, memo: entry.Memo, holdKey: entry.Hold}
+}
+
+// decodeTermsForEntry returns the terms of r for a comparison with those of entry. The payer is no parameter of a CAPTURE,
+// and a primary that has declined one may have lacked its hold, so such a record matches the payer of any capture of that hold.
+func (r paymentRecord) decodeTermsForEntry(entry *channel.Entry) (paymentTerms, error) {
+	terms, err := decodePaymentTerms(r.terms, entry.Key)
+	if r.status.isDecline() && len(entry.Hold) > 0 && bytes.Equal(terms.holdKey, entry.Hold) {
+		terms.from = entry.From
+	}
+	return terms, err
 }
 
 func (r paymentRecord) append(buffer []byte) []byte {
@@ -107,18 +118,33 @@ func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 
 // readPaymentFields is decodePaymentFields with the present status of a hold, or of a payment that has left the shard.
 func (e *execution) readPaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
-	fields, err := decodePaymentFields(paymentKey, value)
-	if record, _ := decodePaymentRecord(value); err == nil && record.status != paymentOK {
-		if record.status == paymentHeld {
-			var present hold
-			present, err = e.readHold(paymentKey)
-			record.status = present.status
-		} else {
-			err = e.updateRecord(paymentKey, &record)
-		}
-		fields[slices.IndexFunc(fields, func(field Field) bool { return field.Name == "status" })].Value = []byte(record.status.String())
+	record, terms, err := e.readPresentPayment(paymentKey, value)
+	if err == nil && record.status == paymentHeld {
+		var present hold
+		present, err = e.readHold(paymentKey)
+		record.status = present.status
 	}
-	return fields, err
+	return listPaymentFields(record, terms, value), err
+}
+
+// readPresentPayment is decodePayment with the present route and status of a payment that has left the shard, and with
+// the payer of a capture whose decline a repair has overridden. Its terms do not refer to value.
+func (e *execution) readPresentPayment(paymentKey []byte, value storedValue) (paymentRecord, paymentTerms, error) {
+	record, terms, err := decodePayment(paymentKey, value)
+	if terms.memo = slices.Clone(terms.memo); err != nil || record.status == paymentOK || record.status == paymentHeld {
+		return record, terms, err
+	}
+	wasDeclined := record.status.isDecline()
+	if err := e.updateRecord(paymentKey, &record); err != nil || !wasDeclined || record.route.number == 0 || len(terms.holdKey) == 0 {
+		return record, terms, err
+	}
+	end, err := e.readValue(newHoldEndKey(terms.holdKey))
+	if err != nil || end.kind != kindPayment {
+		return record, terms, err
+	}
+	_, holdTerms, err := decodePayment(terms.holdKey, end)
+	terms.from = holdTerms.from
+	return record, terms, err
 }
 
 // decodePaymentFields copies the fields out of value.
@@ -127,11 +153,16 @@ func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) 
 	if err != nil {
 		return nil, err
 	}
+	terms.memo = slices.Clone(terms.memo)
+	return listPaymentFields(record, terms, value), nil
+}
+
+func listPaymentFields(record paymentRecord, terms paymentTerms, value storedValue) []Field {
 	fields := []Field{
 		{"from", terms.from},
 		{"to", terms.to},
 		{"amount", strconv.AppendInt(nil, terms.amount, 10)},
-		{"memo", slices.Clone(terms.memo)},
+		{"memo", terms.memo},
 		{"status", []byte(record.status.String())},
 		{"gtid", []byte(record.gtid.String())},
 	}
@@ -143,7 +174,7 @@ func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) 
 	} else if len(terms.holdKey) > 0 {
 		fields = append(fields, Field{"hold", terms.holdKey})
 	}
-	return fields, err
+	return fields
 }
 
 // decodePayment returns terms whose memo refers to value.

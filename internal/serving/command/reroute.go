@@ -204,7 +204,7 @@ func (e *execution) findPendingRoute(destination int, entry *channel.Entry) (pay
 	var record paymentRecord
 	if value.kind == kindPayment {
 		record, err = decodePaymentRecord(value)
-		terms, termsErr := decodePaymentTerms(record.terms, entry.Key)
+		terms, termsErr := record.decodeTermsForEntry(entry)
 		if err := cmp.Or(err, termsErr); err != nil || terms.amount != entry.Amount || !bytes.Equal(terms.from, entry.From) || !bytes.Equal(terms.to, entry.To) {
 			return paymentRoute{}, err
 		}
