@@ -31,6 +31,8 @@ type ChannelResult struct {
 	CededSlots          hashslot.Ranges
 	// Moves lists the entries of a settlement whose outcomes are not those of their payments.
 	Moves []Move
+	// HasAgreed says that a settlement has compared its receipt with the outbound end, and found no difference.
+	HasAgreed bool
 	// NeedsSurvey says that a settlement has opened its channel, held an entry, or learned of another shard.
 	NeedsSurvey bool
 	// NeedsMoreSteps says that the call has left work for a repetition.

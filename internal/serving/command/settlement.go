@@ -48,7 +48,7 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 	if head.Stop, err = e.compareEnds(head, receipt); err != nil {
 		return err
 	}
-	if head.Stop == "" {
+	if result.HasAgreed = head.Stop == ""; result.HasAgreed {
 		isOvertaken := receipt.CreditedAt.Compare(head.CreditedAt) < 0
 		result.NeedsSurvey = e.primary.addSplits(receipt.Splits) || stored.Stop != ""
 		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch || head.CreditedAt.Compare(receipt.ReplayedAt) < 0 {

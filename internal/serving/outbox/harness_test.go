@@ -183,7 +183,7 @@ func (c *cluster) send(request string) string {
 	} else if err != nil {
 		c.Fatalf("%s: %v", request, err)
 	}
-	if interpreter := s.store.GetInterpreter(); arguments[0] == "TRANSFER" || arguments[0] == "ATOMIC" {
+	if interpreter := s.store.GetInterpreter(); slices.Contains([]string{"TRANSFER", "CAPTURE", "ATOMIC"}, arguments[0]) {
 		s.dispatcher.HandleEntries(interpreter.GetEntries())
 		if ticket, hasTicket := interpreter.GetTicket(new(resp.Writer)); hasTicket && strings.Contains(reply, "pending") {
 			isDone, final := false, resp.Writer{}

@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/outbox"
 )
 
 func TestLostDebitsStopTheChannelUntilTheyAreRestored(t *testing.T) {
@@ -426,4 +427,79 @@ func TestAgreementTimeStandsStillUntilTheRepair(t *testing.T) {
 	if agreedAt, _ := c.shards[0].dispatcher.GetAgreementTime(c.readChannels(0), c.now); agreedAt < c.now-time.Second {
 		t.Fatalf("agreed_at=%v after the repair at %v", agreedAt, c.now-time.Second)
 	}
+}
+
+// The destination loses a credit whose receipt the source cannot settle for a minute.
+func TestLateSettlementDoesNotAdvanceAgreementTime(t *testing.T) {
+	for name, hasLaterReceipt := range map[string]bool{"old receipt": false, "receipt that is not compared": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			forceFailover := c.saveShard(1)
+			c.shards[0].isStalled = true
+			c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
+			forceFailover()
+			lostAt := c.now
+			var delayed []channel.Delivery
+			c.isLost = func(delivery channel.Delivery) bool {
+				if delivery.ID == (channel.ID{Destination: 1}) {
+					delayed = append(delayed, delivery)
+				}
+				return delivery.Destination == 1
+			}
+			c.run(time.Minute)
+			for count := len(delayed); len(delayed) == count; {
+				c.run(outbox.TickInterval)
+			}
+			c.shards[0].isStalled = false
+			c.run(time.Second / 4)
+			if hasLaterReceipt { // Its delivery precedes the settlement, so it may have been overtaken.
+				c.shards[0].dispatcher.HandleReceipt(c.deliver(delayed[len(delayed)-1]))
+				c.run(time.Second / 4)
+			}
+			if outbound := c.readChannels(0).Outbound[0]; outbound.Settled.Number != 1 || outbound.Stop != "" {
+				t.Fatalf("outbound=%+v, expected an open channel with one settled entry", outbound)
+			}
+			if agreedAt, hasAgreed := c.shards[0].dispatcher.GetAgreementTime(c.readChannels(0), c.now); !hasAgreed || agreedAt > lostAt {
+				t.Fatalf("agreed_at=%v has_agreed=%t, expected a time before lost_at=%v", agreedAt, hasAgreed, lostAt)
+			}
+		})
+	}
+}
+
+// The deposed primary lacks the holds, so its declines name no payer.
+func TestRestoreOverridesTheDeclineOfACaptureWithoutItsHold(t *testing.T) {
+	lone := "CAPTURE {0}p {0}hold {1}shop 5"
+	group := formatAtomic("legs", "CAPTURE {0}l1 {0}legHold {1}shop 7", "TRANSFER {0}l2 {0}a {2}a 1")
+	c := newCluster(t)
+	c.expect("ACCOUNT.OPEN {0}payer CURRENCY EUR FLOOR -100", "*2 ok @0")
+	c.expect("ACCOUNT.OPEN {1}shop CURRENCY EUR", "*2 ok @1")
+	electSuccessor := c.saveShard(0)
+	c.expect(lone, "-NOHOLD ...")
+	c.expect(group, "-EXECABORT index=0 code=NOHOLD ...")
+	forceFailover := c.saveShard(0)
+	electSuccessor()
+	c.run(time.Second)
+	c.expect("HOLD {0}hold {0}payer 10 TIMEOUT 60000", "*2 ok @0")
+	c.expect("HOLD {0}legHold {0}payer 10 TIMEOUT 60000", "*2 ok @0")
+	c.expect(lone, "*3 ok @0 @1")
+	c.expect(group, "*3 ok ...")
+	forceFailover()
+	c.run(time.Second)
+	c.expect(lone, "-CHANNEL lost_debits")
+	c.repair(1)
+	c.repair(2)
+	c.run(5 * time.Second)
+	c.expect(lone, "*3 duplicate @0 @1")
+	c.expect(group, "*3 duplicate ...")
+	c.expect("CAPTURE {0}p {0}otherHold {1}shop 5", "-CONFLICT ...")
+	exported := c.send("CASCADE.EXPORT {0} 0")
+	for _, key := range []string{"{0}p", "{0}l1"} {
+		c.expect("HMGET "+key+" status from", tags.Replace("*2 ok {0}payer"))
+		if expected := tags.Replace(key + " {0}payer {1}shop"); !strings.Contains(exported, expected) {
+			t.Fatalf("export=%q, expected payment=%q", exported, expected)
+		}
+	}
+	c.expect("GET {0}payer", "-12")
+	c.expect("GET {1}shop", "12")
+	c.expectNothingInTransit()
 }

@@ -53,10 +53,10 @@ type sender struct {
 	retryAt, timeoutAt, probeAt time.Duration
 
 	// unsettled is the newest receipt, until a settlement has applied it.
-	unsettled  *channel.Receipt
+	unsettled  *timedReceipt
 	settleAt   time.Duration
 	isSettling bool
-	// agreedAt is when a settlement last found the ends to agree, if hasAgreed.
+	// agreedAt is the requestedAt of the last receipt that a settlement has found to agree, if hasAgreed.
 	agreedAt  time.Duration
 	hasAgreed bool
 	// lastLeg is the highest number known of an entry that belongs to a group.
@@ -70,7 +70,16 @@ type sender struct {
 }
 
 // flight is an unanswered delivery that ends with the entry last.
-type flight struct{ serial, last uint64 }
+type flight struct {
+	serial, last uint64
+	sentAt       time.Duration
+}
+
+// timedReceipt is a receipt with the time of its delivery. The destination may have lost entries at any time since.
+type timedReceipt struct {
+	channel.Receipt
+	requestedAt time.Duration
+}
 
 // getPosition returns the position after the first count entries of the queue.
 func (s *sender) getPosition(count int) channel.Position {
@@ -192,7 +201,7 @@ func (s *sender) send(maxCount int) {
 		s.probeAt = d.now + stoppedProbeInterval
 	}
 	d.lastSerial++
-	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number}), s.sentCount+count
+	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number, d.now}), s.sentCount+count
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
 	d.options.Effects.Send(channel.Delivery{
 		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch,
@@ -224,7 +233,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	if index < 0 {
 		return
 	}
-	last, now := s.flights[index].last, s.dispatcher.now
+	last, sentAt, now := s.flights[index].last, s.flights[index].sentAt, s.dispatcher.now
 	s.flights, s.timeoutAt = slices.Delete(s.flights, 0, index+1), now+receiptTimeout
 	if receipt.Refusal != "" {
 		s.recordFailure()
@@ -253,15 +262,15 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	if s.failureCount > 0 || receipt.IsFenced || s.head.Stop != "" || len(receipt.Rejected) > 0 || s.lastLeg > s.head.Settled.Number {
 		s.settleAt = now
 	}
-	s.unsettled = &receipt
+	s.unsettled = &timedReceipt{receipt, sentAt}
 	s.resolveWaits()
 	s.advance()
 }
 
 func (s *sender) settle() {
-	receipt, startedAt := s.unsettled, s.dispatcher.now
+	receipt := s.unsettled
 	s.isSettling, s.unsettled = true, nil
-	s.dispatcher.execute(command.NewSettlementCall(*receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
+	s.dispatcher.execute(command.NewSettlementCall(receipt.Receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
 		if s.isSettling = false; result == nil {
 			s.retrySettlement(receipt, s.dispatcher.now+settlementDelay)
 			return
@@ -271,7 +280,7 @@ func (s *sender) settle() {
 		}
 		head := result.Heads[0]
 		if settled := min(head.Settled.Number, receipt.Applied.Number); head.Stop == "" && settled > s.verifiedNumber {
-			s.verified, s.verifiedNumber = *receipt, settled
+			s.verified, s.verifiedNumber = receipt.Receipt, settled
 		}
 		if result.NeedsMoreSteps {
 			s.lastLeg = max(s.lastLeg, head.Settled.Number+1)
@@ -279,13 +288,13 @@ func (s *sender) settle() {
 		if head.Stop == "" && head.Settled.Number < receipt.Applied.Number && (result.NeedsMoreSteps || head.Settled.Number > s.head.Settled.Number) {
 			s.retrySettlement(receipt, s.dispatcher.now)
 		}
+		if result.HasAgreed {
+			s.agreedAt, s.hasAgreed = receipt.requestedAt, true
+		}
 		if head.Stop != "" {
 			s.rewind(stoppedProbeInterval)
-		} else {
-			s.agreedAt, s.hasAgreed = startedAt, true
-			if s.head.Stop != "" || head.CreditedAt.Epoch.Generation() != s.head.CreditedAt.Epoch.Generation() {
-				s.probeAt = s.dispatcher.now // Only a delivery tells the destination of the agreement.
-			}
+		} else if s.head.Stop != "" || head.CreditedAt.Epoch.Generation() != s.head.CreditedAt.Epoch.Generation() {
+			s.probeAt = s.dispatcher.now // Only a delivery tells the destination of the agreement.
 		}
 		s.updateHead(head)
 		s.advance()
@@ -293,7 +302,7 @@ func (s *sender) settle() {
 }
 
 // retrySettlement prefers a newer receipt, if one has arrived.
-func (s *sender) retrySettlement(receipt *channel.Receipt, at time.Duration) {
+func (s *sender) retrySettlement(receipt *timedReceipt, at time.Duration) {
 	if s.settleAt = at; s.unsettled == nil {
 		s.unsettled = receipt
 	}
