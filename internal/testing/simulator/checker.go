@@ -130,15 +130,16 @@ func (c *checker) extendBranch(b *branch, id string, position gtid.Position) {
 // checkDurability checks the invariant from which P1 follows: the members whose
 // disks hold the whole history satisfy the published rule. An incarnation that
 // is lost can answer no fence, and so keeps the log that it last had.
-func (c *checker) checkDurability() {
-	last := c.getLastCommitted()
+func (c *checker) checkDurability() { c.checkDurabilityUpTo(c.getLastCommitted()) }
+
+func (c *checker) checkDurabilityUpTo(last gtid.Position) {
 	if c.clusterShard == nil || c.clusterShard.creation == nil || c.clusterShard.creation.oracle.firstWriteAt != 0 || c.commitEpoch != 0 {
 		c.checkHolders(last)
 		return
 	}
 	// A child holds its history by its own rule from its first commit on. Until then its source must, unless a forced failover has lost that.
 	if source := &c.clusterShard.creation.source.checker; source.contains(last) {
-		source.checkHolders(last)
+		source.checkDurabilityUpTo(last) // The source may be such a child too.
 	} else if !slices.ContainsFunc(source.branches, func(b *branch) bool { return b.contains(last) }) {
 		c.failf("durability", "the child has inherited frame=%s, which its source has never committed", last)
 	}
