@@ -90,7 +90,11 @@ func (v ForkView) PlanSharedFrames(request adminapi.Request, sources RecoverySou
 	var refusals []error
 	for _, pair := range pairs {
 		planned := frames[pair.ownID]
-		switch err := v.compareEnds(request, pair, sources, logs); {
+		err := v.compareEnds(request, pair, sources, logs)
+		switch donor := v.findUnusedDonor(pair, logs[pair.ownID]); {
+		case err != nil && donor != "" && request.AllowUnshared && !request.DryRun:
+			refusals = append(refusals, fmt.Errorf("node=%s of shard=%d has transactions that shard=%d lacks and cannot take while that shard has no primary with the split; "+
+				"start more nodes of that shard, or stop this one to give them up", donor, pair.otherID, pair.ownID))
 		case err != nil && (request.AllowUnshared || request.DryRun):
 			planned.Warnings = append(planned.Warnings, "warning: "+err.Error())
 		case err != nil:
@@ -137,6 +141,18 @@ func (v ForkView) compareEnds(request adminapi.Request, pair splitPair, sources 
 			pair.otherID, pair.ownID, cmp.Or(err, errors.New("repeat the command")), ErrUnsharedEnds)
 	}
 	return nil
+}
+
+// findUnusedDonor returns a reachable node of the other side of pair whose log continues own, or "". No consent discards its frames.
+func (v ForkView) findUnusedDonor(pair splitPair, own sideLog) string {
+	other := v.findShard(pair.otherID)
+	for _, node := range other.Layout.ListNodes() {
+		log := other.getSideLog(node.ID)
+		if end, _ := log.findEnd(pair.Split); other.hasUsableLog(node.ID) && own.mayExtend(pair.Split, log, end) && log.base <= own.history.Last().Sequence {
+			return node.ID
+		}
+	}
+	return ""
 }
 
 // splitPair is a split whose side ownID is recovered by force.

@@ -144,6 +144,16 @@ func TestForcedFailoverBeforeForkNeedsTheOtherSide(t *testing.T) {
 	}
 }
 
+// The child has one survivor, which is too few for its recovery, and has more frames than the source's.
+func TestConsentDiscardsNoFramesOfAReachableNode(t *testing.T) {
+	lost := newLostFork(t, [2]gtid.Sequence{40, 45})
+	survivors := listIDs(lost.sides[1].selectNodes(func(node topology.NodeSpec) bool { return node.Region != "home" }))
+	lost.sides[1] = setCondition(lost.sides[1], Down, survivors[1:]...)
+	if plan, err := lost.describePlan(0, true); err == nil || !strings.Contains(err.Error(), "node="+survivors[0]) {
+		t.Errorf("plan=%q, error=%v; expected a refusal that names node=%s", plan, err, survivors[0])
+	}
+}
+
 func TestSourceThatTakesFramesReopensItsSplit(t *testing.T) {
 	lost := newLostFork(t, [2]gtid.Sequence{40, 50})
 	if layout := ReopenSplit(lost.sides[0], lost.sides[1], adminapi.SharedFrames{End: lost.fork.Last, Shard: 1}).Layout; layout == nil || layout.Source == nil {

@@ -63,6 +63,9 @@ func (sp *splitter) inheritCommit(position gtid.Position) {
 	if sp.oracle.fork.Sequence > 0 || inherited.commitEpoch != 0 {
 		return
 	}
+	if position.Epoch.Generation()+1 < sp.request.ChildEpoch.Generation() && !sp.source.checker.contains(position) {
+		return // Voters that were replaced before the split began have committed it. No node of the child may take it.
+	}
 	for position.Epoch.Generation() >= sp.request.ChildEpoch.Generation() {
 		position = checker.previous[position]
 	}
