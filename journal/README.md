@@ -29,6 +29,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Backups and change feeds across a split](split-backups-and-feeds.md)
 - [Where primaries run](placement.md)
 - [Hosts that withhold processors](stolen-time.md)
+- [The main job's targets, and what limits them](main-job-limits.md)
 - [What the stall run can reach](stall-run.md)
 - [Capped links, lossy links and a starved primary](gray-failures.md)
 
