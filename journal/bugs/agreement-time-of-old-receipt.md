@@ -8,3 +8,4 @@
   It takes an outage of the source of about `payment_retention`, which is 2 to 4 s in that test.
 - **Fix:** Only a settlement that has compared its receipt counts. The time is that at which the receipt's delivery was sent, since the destination has answered after it.
 - **Test:** `TestLateSettlementDoesNotAdvanceAgreementTime`, and the mutants `journal-late-settlement` and `journal-uncompared-receipt`.
+  The simulator's check `journal` had allowed a second between a receipt and its settlement, and now allows none.

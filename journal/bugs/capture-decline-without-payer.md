@@ -1,6 +1,6 @@
 # A repaired capture kept its decline
 
-- **Found by:** `TestAccountSeeds`, seed 3300000932 at e45cbbd8.
+- **Found by:** `TestAccountSeeds`, seeds 3300000700 and 3300000932 at e45cbbd8.
 - **Symptom:** After a forced failover and a repair, the retry of a `CAPTURE` got the final `-NOHOLD`, although it was debited and credited.
 - **Cause:** A deposed primary that lacked the hold had declined the capture, and the forced failover kept that frame. A repair overrides a decline
   with the same terms (X9). But a capture's terms include the payer, which only the hold names, so the decline had none and looked like another payment.

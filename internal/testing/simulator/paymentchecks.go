@@ -218,6 +218,9 @@ func (l *ledger) checkReply(p *payment, r reply) {
 	}
 }
 
+// settlementLag bounds how long a dispatcher keeps a receipt before it starts the settlement that compares the ends.
+const settlementLag = time.Second
+
 // couldKnowOfBlock reports whether the payer's shard has had, before sentAt, a receipt from the present history of the payee's.
 func (l *ledger) couldKnowOfBlock(moved *leg, sentAt time.Duration) bool {
 	source := l.slots.GetKeyOwner(moved.from.key)

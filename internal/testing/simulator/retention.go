@@ -60,7 +60,7 @@ func (c *cluster) checkJournalExpiry(expired reconcile.Range) {
 	}
 	for heard, heardAt := range c.lastHeardAt {
 		isOfPeer := heard.shardIndex == holder.clusterShard.shardIndex && heard.senderIndex == peer.clusterShard.shardIndex
-		if isOfPeer && heard.senderEpoch < peer.checker.firstEpoch && heardAt+settlementLag >= writtenAt+c.payers.retention {
+		if isOfPeer && heard.senderEpoch < peer.checker.firstEpoch && heardAt >= writtenAt+c.payers.retention {
 			return
 		}
 	}
@@ -70,6 +70,3 @@ func (c *cluster) checkJournalExpiry(expired reconcile.Range) {
 			expired.After, expired.ID, writtenAt, c.payers.retention)
 	}
 }
-
-// settlementLag bounds how long a dispatcher keeps a receipt before it starts the settlement that compares the ends.
-const settlementLag = time.Second
