@@ -34,6 +34,7 @@ It now recovers that side again, from the best of all its reachable logs, or ref
 | A test on processes | A revised plan lost its lines about shared frames, and with them the warning. | Each revision has them. |
 | Seed 22 | The oracle required the frames of a partner's voter that had started between the fence and the write. No controller can see that node, and the oracle never required it of the shard's own voters. | A partner's survivors are those that answered its fence. |
 | Seed 3300000338 | With `--allow-unshared`, the source dropped frames that the child's only survivor had. Taking them needs a primary of the child, which one node cannot be. | That is refused until more nodes run, or the operator has stopped that one. |
+| Seed 3300000572 | A joint recovery failed after it had fenced the child, the source then elected by itself, and the split waited for ever. | None in the product: the operator cancels the split. That has run only in the simulator. |
 | Seeds 3300000100 and 3300000135 | The oracle gave a child the commits of voters that a recovery had replaced before the split began. Such seeds used to end early. | It ignores those commits, so a node of the child that took one would fail. |
 
 ### The limit
