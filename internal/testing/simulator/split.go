@@ -379,10 +379,11 @@ func (sp *splitter) waitForFork() {
 	child, isDecided := sp.child, func() bool { return !sp.getState().AwaitsFork() }
 	if !sp.runUntil(resumeTimeout, isDecided) {
 		isRefused := sp.now-sp.source.clusterShard.forkRefusedAt < time.Second && sp.mayRefuseFork()
-		if !isRefused && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
+		isFenced := child.controller.recoveryCount > 0 && !child.hasForcedFailover() // A joint recovery has failed, and the runbook says to cancel.
+		if !isRefused && !isFenced && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
 			child.failf("convergence", "the split has not forked: %s%s", sp.observe().Advance().Pending, child.describeShard())
 		}
-		sp.endReason = "the child has lost its disks, or a payment of the source is blocked"
+		sp.endReason = "the child has lost its disks or is fenced, or a payment of the source is blocked"
 		if !sp.runUntil(resumeTimeout, isDecided) {
 			child.failf("convergence", "the split is not canceled: %s", sp.observe().Advance().Pending)
 		}
