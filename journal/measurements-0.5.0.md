@@ -379,3 +379,21 @@ One run each, with 8 shards of 8 nodes on three cores of a busy AMD EPYC virtual
 | Connections between shards once every node is asked for the topology | 432 | 100 |
 
 What 1,000 gateways cost 64 shards is [only extrapolated](route-subscription.md#result): 0.5 to 0.8 core when idle, against a target of 1. With 50 real gateways and 6 shards, their cost was below the noise, both idle and with every voter dead. `-bench GatewayFleet` measures both.
+
+## Production run
+
+These runs had [the same layout](../docs/performance.md#production-run), on three sets of machines that were not chosen for their hosts.
+
+**All miss the target** of 0.05%, or half of the echo's. Lateness follows the time that the hosts withhold, above all from the application machines.
+
+| | Busy hosts, 60 s, three failures | Quiet voters' hosts, 90 s, three failures* | Starved hosts, 240 s, eight failures* |
+|---|---|---|---|
+| Late (%) | 5.2, 9.5, **22.0** | 2.6, **5.2**, 2.9, 2.2 | 71 |
+| Echo: late (%) | 2.6, 0.7, **2.9** | **1.3**, 1.0, 0.2, 0.8 | 19 |
+| Late on the three least starved application machines (%) | 0.04 to **12.1** | 0.08 to **0.53** | 66 to 67 |
+| Most processor time withheld from a voter's; an application's machine (%) | 44; 54 | 6; 50 | 63; 41 |
+| Median write gap at a failure; worst (ms) | 39, 44, **67**; 376 | 35, **37**, 36, 36; 80 | 349; 10,115 |
+
+\* Before nodes replaced BBR on short links. Half of the shards on quiet hosts avoided starved hosts, and none in the last run. In that run 0.2% of the payments timed out, and the final check was cut off. No payment failed in the others.
+
+On hosts that withheld at most 4% from every machine, one run of release 0.3.0 for 480 s was 0.48% late, and its echo 0.41%.

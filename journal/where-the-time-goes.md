@@ -224,7 +224,7 @@ It showed no gain, and the shards depended on their starved voters for longer. T
 
 | target | measured | the obstacle, and its measurement |
 |---|---|---|
-| Production run: 0.05% late, or half of the echo's | 2.2 to 22%, and 71% on the worst hosts. Echo: 0.2 to 2.9%, and 19% | The application machines. go-redis with the generator needs 1.8 cores and the gateway 0.9, so a host that withheld 40 to 50% made 15 to 39% late. The three best machines of quiet runs were 0.08 to 0.53% late. |
+| Production run: 0.05% late, or half of the echo's | 2.2 to 22%, and 71% on the worst hosts. Echo: 0.2 to 2.9%, and 19%. [Later runs](#both-releases-on-the-same-machines) reached 0.084% | The application machines. go-redis with the generator needs 1.8 cores and the gateway 0.9, so a host that withheld 40 to 50% made 15 to 39% late. The three best machines of quiet runs were 0.08 to 0.53% late. |
 | The same, at a failure | A gap of 35 to 37 ms on quiet hosts | The oldest payment has been on its way for about 8 ms. From the last heartbeat, 24 failovers took 16 ms to the suspicion and 24 to the first repeated payment, and answered it at 42.5: the backlog's first frames take 14 ms to commit through the tunnel. That is a few milliseconds too late. |
 | Fleet run: 0.05%; 100 ms | 8.0%; 431 ms at the zone's loss | While a zone is down, a commit needs all three other voters, and a tenth of the machines lose over a third of their time. No placement hides that. More voters would: seven, as three, two and two, still need all four that are left, but nine need five of six. |
 | Stall run: 0.02% | 0.16% | [Two stalls in a row, and three at once](stall-run.md). Any majority has a floor of 0.007 to 0.015%. |
@@ -253,3 +253,77 @@ On earlier builds, runs with 19 and 44% withheld were about 7 and 91% late. Thre
 ## Both releases on the same machines
 
 The question for 19 machines: is 0.5.0 less late than 0.4.0 in the production run, when both take turns on the same machines, and does it meet the target on the quietest machines that can be had?
+
+It was asked three times, with [the run's commands](../docs/performance.md#production-run). The last set repeats it for later changes to the elections. Both releases ran their own gateway, under the same generator, and only 0.5.0 was traced.
+
+| set | build of 0.5.0 | how its 14 machines of 8 cores were chosen |
+|---|---|---|
+| 1 | e13cca2d | The quietest of 28, in two local loads of 20 to 25 s. From its second run to its last, a saturated cluster of mine with 164 cores ran too, and may have shared their hosts. |
+| 2 | A development build, before the timeout of 50 ms beside unhealthy successors | The quietest of 66, over four runs of [the growth](growth-to-256-shards.md) and a local load. |
+| 3 | 8a6719b1 | The quietest of 26, in one local load of 25 s, in which the hosts withheld 1 to 61%. |
+
+Every run is listed, in order. Every check passed, and no payment got an error. In the last, a starved generator left 13,717 unsent.
+
+| set | release | seed | late (%) | echo (%) | most withheld from a voter; an application (%) | late on the median application machine (%) | median; p99 there (ms) | gap at a failure: median / worst (ms) | unplanned changes of primary |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5.0 | 14 | 2.3 | 0.75 | 41; 15 | 2.3 | 20.7; 58 | 68 / 79 | 7 |
+| 1 | 0.4.0 | 14 | 13.0 | 3.1 | 11; 62 | 2.2 | 10.6; 67 | 79 / 80 | 1 |
+| 1 | 0.5.0 | 15 | 22.9 | 5.9 | 34; 65 | 1.6 | 12.6; 89 | 48 / 74 | 7 |
+| 1 | 0.4.0 | 15 | 21.5 | 2.6 | 28; 64 | 3.4 | 16.8; 114 | 84 / 121 | 7 |
+| 1 | 0.5.0 | 16 | 16.5 | 5.7 | 22; 64 | 0.80 | 13.4; 47 | 48 / 83 | 4 |
+| 1 | 0.4.0 | 16 | 24.4 | 3.4 | 35; 64 | 15.2 | 21.6; 170 | 72 / 185 | 1 |
+| 2 | 0.4.0 | 14 | 0.49 | 0.050 | 13; 8 | 0.53 | 8.6; 40 | 71 / 73 | 2 |
+| 2 | 0.5.0 | 14 | 0.68 | 0.026 | 11; 40 | 0.020 | 8.4; 22 | 30 / 39 | 5 |
+| 2 | 0.4.0 | 15 | 0.50 | 0.022 | 27; 10 | 0.32 | 8.3; 31 | 66 / 145 | 0 |
+| 2 | 0.5.0 | 15 | 0.46 | 0.001 | 33; 5 | 0.55 | 9.0; 41 | 43 / 52 | 5 |
+| 2 | 0.4.0 | 16 | 0.51 | 0.012 | 22; 15 | 0.16 | 9.1; 20 | 66 / 68 | 1 |
+| 2 | 0.5.0 | 16 | 0.084 | 0.000 | 22; 8 | 0.10 | 9.4; 27 | 35 / 41 | 8 |
+| 3 | 0.5.0 | 14 | 6.7 | 0.97 | 10; 52 | 0.14 | 11.9; 29 | 38 / 63 | 4 |
+| 3 | 0.4.0 | 14 | 9.4 | 1.9 | 17; 54 | 0.86 | 13.0; 48 | 72 / 129 | 1 |
+| 3 | 0.5.0 | 15 | 1.2 | 0.36 | 17; 25 | 0.27 | 11.9; 36 | 37 / 102 | 5 |
+| 3 | 0.4.0 | 15 | 5.5 | 0.75 | 28; 21 | 4.9 | 15.7; 176 | 89 / 169 | 8 |
+| 3 | 0.5.0 | 16 | 19.2 | 7.8 | 63; 19 | 18.9 | 20.1; 1,026 | 89 / 650 | 20 |
+| 3 | 0.4.0 | 16 | 20.1 | 5.4 | 40; 64 | 11.8 | 20.8; 314 | 92 / 1,053 | 8 |
+
+A shard's gap counts if its primary changed at a failure, even if that primary was on another machine. That lowers some medians.
+
+**No run met the target.** 0.5.0 was less late in seven pairs of nine, with a median of 2.3% against 9.4%, but the withheld time differs as much within a pair. Its gaps at failures were shorter in all nine, and about half as long in set 2.
+It has more unplanned elections. A survey predicts little beyond the next minutes: one machine went from 4 to 9% withheld to over 60%.
+
+In set 2 the echo was on time, so those runs show what remains:
+
+- Seed 14: seven application machines were 0 to 0.025% late, within the target. The eighth lost 40% of its time, and had 98% of the late payments.
+- Seed 15: one voter's host withheld 33%. Most late payments came while another voter was paused, and an election followed its failover.
+- Seed 16: 70% came at one kill, which hit a machine with three primaries. The gaps were 38 to 41 ms, and a payment needs 9 more.
+
+### Table 4: the best run of set 2
+
+It was 0.084% late, which is 20 samples. Its limit is 4.2 ms: an echo to the best machine (1.6), one to the third best (2.1), and one fsync (0.45). The median is 2.2 times that. Beside it is the run with seed 15, which has 112 late samples.
+
+| phase (ms) | median | 90% | 99% | max | slowest in % of the late | the same with seed 15 |
+|---|---|---|---|---|---|---|
+| Generator: schedule to send | 0.20 | 0.34 | 0.8 | 7 | 0 | 0 |
+| go-redis, its pool, and the gateway's read | 0.60 | 0.96 | 1.6 | 15 | 0 | 7 |
+| Gateway's queue | 0.08 | 0.20 | 0.8 | 9 | 0 | 0 |
+| Attempts before a failover, and untraced last ones | 0 | 0 | 0 | 46 | 15 | **20** |
+| Link to the primary, read and parse | 1.11 | 2.8 | 6.8 | 36 | **35** | **47** |
+| Executor's queue and execution | 0.11 | 0.41 | 1.9 | 20 | 0 | 5 |
+| Wait for the frame | 1.48 | 2.8 | 3.7 | 13 | 0 | 0 |
+| Ship and link to the voter | 1.31 | 2.8 | 6.6 | 29 | **30** | 11 |
+| Wait for the sync | 0.05 | 0.12 | 1.1 | 15 | 5 | 3 |
+| Write and first fsync | 0.45 | 0.93 | 2.4 | 9 | 0 | 0 |
+| Second fsync | 0.36 | 0.76 | 2.0 | 9 | 0 | 0 |
+| Acknowledgement and link | 1.24 | 2.7 | 6.1 | 19 | 0 | 6 |
+| Commit and release | 0.07 | 0.32 | 2.0 | 19 | 0 | 1 |
+| Reply and link | 1.01 | 1.9 | 4.0 | 27 | 10 | 1 |
+| Gateway's reply | 0.36 | 0.58 | 1.0 | 20 | 5 | 0 |
+| Gateway to the application | 0.09 | 0.28 | 0.9 | 8 | 0 | 0 |
+| Total | 9.45 | 14.9 | 26 | 73 | | |
+
+| (ms) | median | 90% |
+|---|---|---|
+| First; second; third acknowledgement | 2.9; 3.7; 5.6 | 4.9; 6.7; 14 |
+| 8 failovers: suspicion; election; first commit | 16.7; 4.2; 8.2 | 17.2; 5.5; 12.2 |
+| 10 handovers: election; first commit | 5.5; 5.0 | 8.0; 8.8 |
+
+The voters' machines used 24 to 50% of their processors. The four crossings of the tunnel are half of the median, and the slowest phase of three quarters of the late payments.
