@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/tools/exporter"
 	"example.com/cascade/internal/tools/ledgerfile"
 )
@@ -29,6 +30,30 @@ func readTable(t *testing.T, path string) [][]string {
 	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
 	requireNoError(t, err)
 	return rows[1:]
+}
+
+// The rate limit makes the refusals independent of the machine's speed.
+func TestImportContinuesInOrderAfterOverloadRefusals(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, Configure: func(cluster *config.Cluster) {
+		cluster.Security.Users = config.Accounts{{Name: "limited", Role: config.RoleReadWrite, PasswordSHA256: config.HashPassword("secret"), RateLimit: 100}}
+	}})
+	files := map[string]string{"password": "secret", "accounts.csv": "id,balance\n", "payments.csv": "id,from,to,amount,time\n"}
+	for index := range 8 {
+		files["accounts.csv"] += fmt.Sprintf("c%d,1000\n", index)
+	}
+	for index := range 400 {
+		files["payments.csv"] += fmt.Sprintf("%d,c%d,c%d,1,%d\n", index, index%8, (index+1)%8, 1_700_000_000+index)
+	}
+	command := exec.CommandContext(t.Context(), devtest.BuildBinary(t), strings.Fields("import --accounts accounts.csv --payments payments.csv --currency EUR "+
+		"--account-key {$id} --payment-key {$from}:$id --user limited --user-password-file password --address "+strings.Join(cluster.ListClientAddresses(), ","))...)
+	command.Dir = t.TempDir()
+	for name, text := range files {
+		requireNoError(t, os.WriteFile(filepath.Join(command.Dir, name), []byte(text), 0o600))
+	}
+	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "imported 408 rows") {
+		t.Errorf("output=%q error=%v, expected 408 imported rows", output, err)
+	}
 }
 
 func TestImportAndExport(t *testing.T) {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/valkey-io/valkey-go"
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
 )
@@ -20,6 +22,9 @@ const (
 	batchSize     = 500
 	// A lane sends all its queued batches together, so that one account with most of the payments does not wait for a round trip after each.
 	maxQueuedBatchCount = 16
+	// An import fails if an overload has refused a whole batch maxStalledCount times in a row.
+	overloadPause   = 500 * time.Millisecond
+	maxStalledCount = 120
 )
 
 // request is a command that is safe to repeat, about one account.
@@ -73,21 +78,33 @@ func runLanes(ctx context.Context, cluster *client.Client, produce func(ctx cont
 	return context.Cause(ctx)
 }
 
+// sendBatch repeats the requests that are refused for an overload. Such a refusal extends to all later requests for its shard, which keeps an account's order.
 func sendBatch(ctx context.Context, cluster *client.Client, batch []request) error {
-	if ctx.Err() != nil {
-		return nil //nolint:nilerr // The cause is known.
-	}
-	commands := make([][]string, len(batch))
-	for index := range batch {
-		commands[index] = batch[index].command
-	}
-	for index, reply := range cluster.ReadBatch(ctx, commands) { // It retries as it does for a read.
-		if err := reply.Error(); err != nil && getRefusal(err) == "" {
-			return fmt.Errorf("account=%q: %w; run the same command again to resume", commands[index][1], err)
+	for stalledCount := 0; ctx.Err() == nil; wakeup.Sleep(ctx, overloadPause) {
+		commands := make([][]string, len(batch))
+		for index := range batch {
+			commands[index] = batch[index].command
 		}
-		batch[index].onReply(reply)
+		var refused []request
+		for index, reply := range cluster.ReadBatch(ctx, commands) { // It retries as it does for a read.
+			switch err := reply.Error(); {
+			case errors.Is(err, client.ErrOverloaded) && stalledCount < maxStalledCount:
+				refused = append(refused, batch[index])
+			case err != nil && getRefusal(err) == "":
+				return fmt.Errorf("account=%q: %w; run the same command again to resume", commands[index][1], err)
+			default:
+				batch[index].onReply(reply)
+			}
+		}
+		if len(refused) == 0 {
+			break
+		}
+		if stalledCount++; len(refused) < len(batch) {
+			stalledCount = 0
+		}
+		batch = refused
 	}
-	return nil
+	return nil // runLanes reports the cause of ctx.
 }
 
 // getRefusal returns the message of an error that concerns only its row, or "".
