@@ -153,6 +153,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 - [The baseline](baseline.md)
 - [Comparing with PostgreSQL, MySQL, Valkey and etcd](peer-comparison.md)
+- [Comparing with TigerBeetle](tigerbeetle.md)
 - [The production run](production-run.md)
 - [The mixed run](mixed-run.md)
 - [64 shards at 40,000 payments/s each](fleet-under-load.md)
