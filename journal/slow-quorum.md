@@ -50,3 +50,10 @@ Those frames change no data, so no reply waits for them any more, and a token na
 
 My runs of the old build never showed the 29 to 47 s that a tester, which is a model, had measured. A retry got through just before the dead primary's removal began. A write still waits for a sync that is in progress, so it takes 6 or 12 s.
 The first candidate gives up after 150 ms because its own disk is slow, which costs one of the six fsyncs. That stays, since another voter's disk is usually fast.
+
+## A campaign that never ended
+
+Seed 3300000597 of `TestAccountSeeds` left a voter outside the quorum for good. It had begun a campaign just as another voter won a lower epoch, so all others ignored it. Fsyncs there took over 20 ms now and then, and each such write
+of the new primary's frames restarted the campaign's timeout. A candidate sends no pre-vote, so the primary never learned of its promise. The rule against hung disks did not help, because every write finished.
+
+A candidate that has heard of a later primary than the one it ran against now waits for no disk. It gives up, and the primary starts an epoch above its promise.

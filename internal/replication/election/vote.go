@@ -124,6 +124,9 @@ func (e *Elector) getVoteRequestInterval() time.Duration {
 // isCampaignAwaitingDisks reports whether a vote that the campaign lacks waits for a slow write (F9).
 // A candidate whose own disk is slow first gives the others a turn.
 func (e *Elector) isCampaignAwaitingDisks(v *View, isCopying bool) bool {
+	if e.campaign.Request.ReplacedEpoch < v.LeaderEpoch {
+		return false // The voters ignore it (F1), and their writes are the later leader's, which never end.
+	}
 	if e.disk.IsInSlowWrite(v.Now) {
 		return e.backoff > 1
 	}

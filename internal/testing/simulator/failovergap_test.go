@@ -111,26 +111,47 @@ func TestCandidateThatOvertakesUncommittedWinnerGetsItsVotes(t *testing.T) {
 	}, useOnlyVoters, useSteadyLoad)
 }
 
-// The candidate stops before its first request. It resumes in a later epoch than the primary that was elected meanwhile.
+// stopFirstCandidate fails the primary, and stops the first candidate for 100 ms before any of its
+// requests has left. That one resumes in a later epoch than the primary that is elected meanwhile.
+func (s *scenario) stopFirstCandidate() (candidate *node) {
+	s.runFor(time.Second)
+	s.network.interceptMessage = func(from, _ *node, message protocol.Message) (isDropped bool) {
+		if candidate == nil && message.VoteRequest != nil {
+			candidate = from
+			s.schedule(0, func() { from.pause(100 * time.Millisecond) })
+		}
+		return from == candidate && message.VoteRequest != nil
+	}
+	s.primary.powerOffIndefinitely()
+	s.waitUntil("a voter runs", func() bool { return candidate != nil })
+	return candidate
+}
+
 func TestResumedCandidateDrawsNoClientFromLaterPrimary(t *testing.T) {
 	t.Parallel()
 	runScenario(t, func(s *scenario) {
-		s.runFor(time.Second)
-		var candidate *node
-		s.network.interceptMessage = func(from, _ *node, message protocol.Message) (isDropped bool) {
-			if candidate == nil && message.VoteRequest != nil {
-				candidate = from
-				s.schedule(0, func() { from.pause(100 * time.Millisecond) })
-			}
-			return from == candidate && message.VoteRequest != nil
-		}
-		s.primary.powerOffIndefinitely()
-		s.waitUntil("a voter runs", func() bool { return candidate != nil })
+		candidate := s.stopFirstCandidate()
 		s.expectThroughout(500*time.Millisecond, "the candidate offers to replace only the failed primary", func() bool {
 			progress := candidate.process.progress
 			return !progress.IsCandidate || progress.PrimaryEpoch == s.epoch
 		})
 		s.expectWrites()
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+// Voters that follow the later primary report slow writes for as long as it writes.
+func TestResumedCandidateRejoinsBesideSlowDisks(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		candidate := s.stopFirstCandidate()
+		s.expectWrites()
+		for range 30 {
+			for _, voter := range s.others {
+				voter.diskStalledUntil = s.now + 90*time.Millisecond
+			}
+			s.runFor(100 * time.Millisecond)
+		}
+		s.expect(candidate.process.directory.State().PromisedEpoch == s.checker.commitEpoch, "the candidate has promised the primary's epoch")
 	}, useOnlyVoters, useSteadyLoad)
 }
 
