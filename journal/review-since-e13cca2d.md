@@ -1,7 +1,7 @@
 # Review of the changes since e13cca2d
 
 **Problem.** Joint recoveries, the repair of heirs and several fixes for single seeds each changed an oracle together with the product, and so could pass by relaxing it.
-The reviewer, a model that wrote none of them, read every change to a test, an oracle, a mutant and `.ci/run`, and the product's changes outside `bench/`. It found no change that hid a wrong answer, and no bug in the product.
+The reviewer, a model that wrote none of them, read every change to a test, an oracle, a mutant and `.ci/run`, and the product's changes outside `bench/`. It found no change that hid a wrong answer, and no loss or wrong answer in the product.
 That rests mostly on reading. Nobody has reviewed the reviewer's own three changes, which are 531c89e6. The commits from d9438e3c to 1e4d744f change only documents.
 
 ## Changed
@@ -35,6 +35,15 @@ With the first three, 100 seeds of each of the five cluster tests that have spli
 | `TestLibrariesFollowSplit` has a failure timeout of 5 s | It injects no fault of a node, and its assertions are the same. |
 | The unit stage has a timeout of 1 h, and the race stage uses Go 1.27 | No test's own limit changed, and the gateway's race tests run on several threads again. |
 
+## Wider than their reasons
+
+These two came too late for a narrower check to be run on all seeds, and are unchanged.
+
+| Relaxation | What is sound | What is not |
+|---|---|---|
+| The credit beside its refund, above | The other history is that of the credit's own generation, or a later one. | An earlier history counts too. After two forced failovers of one shard, the tail that the first has lost excuses any credit between them, until the repair. |
+| The simulated operator cancels a split that has not forked if a recovery of its child has begun and stored nothing | In seed 3300000572 of `TestSplitPaymentSeeds` a failed joint recovery has fenced the child, and the source is back. The split then waits until it is canceled, which the runbook now says. That costs time, and no data. | The oracle does not check that a node of the child is fenced. The seed showed a limit of the product, which was documented and not removed. |
+
 ## Product
 
 | Area | What the reviewer looked for |
@@ -43,14 +52,15 @@ With the first three, 100 seeds of each of the five cluster tests that have spli
 | Joint recoveries | A record that is stored without its partner's, a partner's stale fence, a group that changes after the fence. If a partner's step fails, the other shard stays fenced until the command is repeated. |
 | The repair of heirs | An entry that is applied twice or skipped when a range grows or is lost. |
 | A fence's evidence | Evidence that outlasts a boot or damage, or that hides another recovery's voters. |
-| Elections | The changes select a timeout, or answer more candidates. A vote still needs a higher promise, and no rule uses a lease. |
+| Elections | The changes select a timeout, answer more candidates, or end a campaign sooner. A vote still needs a higher promise, and no rule uses a lease. |
 | Streams between shards | A receipt for an earlier epoch now reaches the new dispatcher, which ignores it. |
+| Imports under overload | A row that overtakes a refused one of its account. The Go client refuses the rest of the call. |
 | Holds, captures and the time of an agreement | A refusal that stores something, a record that is read from a reused buffer, a receipt that counts without a comparison. |
 
 ## Runs
 
 Eleven mutants of D7, F1, H8 and X15 failed as expected. With the race detector on one or two shared cores, the new tests of holds and clocks passed 200 runs, those of streams 30, and the memtable's 3.
-The new tests of lost forks on processes passed twice, and those of slow fences three times. No new test that runs by default synchronizes by wall time.
+The new tests of lost forks on processes passed twice, those of slow fences three times, and that of an import under a rate limit five times. No new test that runs by default has a limit on wall time.
 `TestConnectionsStayWithinMemoryBudget` reads a real resident size, and showed its failure at 12,000 of 20,000 connections in each of three runs.
 
-The review ends at edd2cc10.
+The review ends at a7f7fb36.
