@@ -22,12 +22,12 @@ count_current() { for node in "${nodes[@]}"; do curl -skf "https://${admin_addre
 is_current() { (($(count_current) == ${#nodes[@]})); }
 has_staged() { (($(du -sk "$data/data/${nodes[0]}/staging/storage" | cut -f1) * 1024 >= $1)); }
 
-zones='{name: a, voters: 2, controllers: 1}, {name: b, voters: 2}, {name: c, voters: 1}' nodes=(s0-voter5)
-printf 'regions:\n- {name: home, zones: [%s]}\n' "$zones" >"$data/topology.yaml"
+zone_list='{name: a, voters: 2, controllers: 1}, {name: b, voters: 2}, {name: c, voters: 1}' nodes=(s0-voter5)
+printf 'regions:\n- {name: home, zones: [%s]}\n' "$zone_list" >"$data/topology.yaml"
 if [[ $experiment == relay || $experiment == region ]]; then
-	zones='{name: east-a, relays: 1, readers: 5}, {name: east-b, relays: 1, readers: 5}' nodes=(s0-relay1)
+	zone_list='{name: east-a, relays: 1, readers: 5}, {name: east-b, relays: 1, readers: 5}' nodes=(s0-relay1)
 	[[ $experiment == relay ]] || nodes=(s0-relay{1,2} s0-reader{1..10})
-	echo "- {name: east, round_trip: 70ms, loss_percent: 0.1, zones: [$zones]}" >>"$data/topology.yaml"
+	echo "- {name: east, round_trip: 70ms, loss_percent: 0.1, zones: [$zone_list]}" >>"$data/topology.yaml"
 fi
 call_cascade dev --prepare --secure --topology "$data/topology.yaml" --base-port "$base_port" --memory-budget 1GiB --log-retention 16MiB
 write_settings "$data" catch_up_bandwidth="$bandwidth" payment_ids="$payment_ids"
