@@ -113,7 +113,7 @@ func (l *ledger) awaitsReversal(credit transaction) bool {
 	checker, position := &l.shards[credit.shardIndex].checker, credit.frame.Position()
 	return credit.id.Epoch.Generation() < checker.getLastCommitted().Epoch.Generation() && slices.ContainsFunc(checker.branches, func(b *branch) bool {
 		last := b.getLastCommitted()
-		return !b.contains(position) && checker.findAncestor(position, last.Sequence) != last
+		return last.Epoch.Generation() >= credit.id.Epoch.Generation() && !b.contains(position) && checker.findAncestor(position, last.Sequence) != last
 	})
 }
 

@@ -379,7 +379,10 @@ func (sp *splitter) waitForFork() {
 	child, isDecided := sp.child, func() bool { return !sp.getState().AwaitsFork() }
 	if !sp.runUntil(resumeTimeout, isDecided) {
 		isRefused := sp.now-sp.source.clusterShard.forkRefusedAt < time.Second && sp.mayRefuseFork()
-		isFenced := child.controller.recoveryCount > 0 && !child.hasForcedFailover() // A joint recovery has failed, and the runbook says to cancel.
+		// A joint recovery has failed, and the runbook says to cancel.
+		isFenced := child.controller.recoveryCount > 0 && !child.hasForcedFailover() && slices.ContainsFunc(child.nodes, func(n *node) bool {
+			return n.lastBooted != nil && !slices.Contains([]string{"", child.store.record.StoreID}, n.lastBooted.directory.State().StoreID)
+		})
 		if !isRefused && !isFenced && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
 			child.failf("convergence", "the split has not forked: %s%s", sp.observe().Advance().Pending, child.describeShard())
 		}
