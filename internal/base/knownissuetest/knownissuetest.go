@@ -12,7 +12,7 @@ func ExpectFailure(t *testing.T, hasBug bool, format string, arguments ...any) {
 	t.Helper()
 	observation := fmt.Sprintf(format, arguments...)
 	if !hasBug {
-		t.Fatalf("the bug did not show: %s; if it is fixed, make this a regression test and update README.md", observation)
+		t.Fatalf("the bug did not show: %s; if it is fixed, make this a regression test and update docs/known-issues.md", observation)
 	}
 	t.Skipf("expected failure: %s", observation)
 }

@@ -3,9 +3,11 @@ package simulator
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -89,4 +91,12 @@ func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
 	}
 	runScenario(t, newScript(0), useOnlyVoters, useSteadyLoad)
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
+}
+
+// The seed has three voters, of which one is 35 ms away, fsyncs of 10 ms, and no fault. The primary asks for a failover once.
+func TestPrimaryWithOneNearbyVoterKeepsItsRoleWithoutFault(t *testing.T) {
+	t.Parallel()
+	_, err := Run(3500016232, getTrace())
+	violation, isViolation := errors.AsType[*ViolationError](err)
+	knownissuetest.ExpectFailure(t, isViolation && strings.Contains(violation.Error(), "re-parenting took the shard from epoch"), "%v", err)
 }
