@@ -8,11 +8,11 @@ A limit is *measured* if a run or a control program showed it, and *computed* if
 | target | figure | limit | designs tried | untried |
 |---|---|---|---|---|
 | Production run: 0.05% late, or half of the echo's | **Missed.** [0.084 to 23%](where-the-time-goes.md#both-releases-on-the-same-machines), and once 71% on the worst hosts | Measured: a plain echo between the same machines was 0 to 7.8% late, and 19% there. With the echo on time, a gap of 40 ms at a failure still makes payments late. A payment crosses the network twice as often as an echo. Starved application machines [decide the total](where-the-time-goes.md#what-stands-in-the-way). | [Pacing and direct sends](production-run.md#steps), [moving primaries off starved hosts](stolen-time.md), [Reno](congestion-control.md), [fewer threads](where-the-time-goes.md#guesses-that-the-same-machines-refuted), [a catch-up that yields](where-the-time-goes.md#a-catch-up-that-yields), [a gateway with fewer wake-ups](gateway-ticks.md) | Nine voters, so that a lost zone leaves a spare one. Dedicated hosts. |
-| Churn through a gateway: 0.002% late, and none at a single failure | **Met on a quiet host**, with none late. 22% while the host withheld a fifth of the time | Measured: the longest wait is 38 to 45 ms, so the margin is 5 ms. On a noisy host no limit is measured, since no echo ran there. | [Timeouts that follow the successors' health](failover-timeouts.md), [50 ms beside unhealthy voters](failover-timeouts.md#no-healthy-successor) | A shorter timeout for a primary that stalls often, or whose requests are late. It is still 300 ms. |
+| Churn through a gateway: 0.002% late, and none at a single failure | **Missed** in three runs of six, with 0.040, 0.49 and 14%. On a quiet host only a zone's loss made payments late | Measured: the longest wait is 38 to 45 ms, so the margin is 5 ms. On a noisy host no limit is measured, since no echo ran there. | [Timeouts that follow the successors' health](failover-timeouts.md), [50 ms beside unhealthy voters](failover-timeouts.md#no-healthy-successor) | A shorter timeout for a primary that stalls often, or whose requests are late. It is still 300 ms. |
 | Stall run: 0.02% late | **Missed.** 0.03 to 0.35% | Computed: [0.007 to 0.015%](stall-run.md#the-floor) for any majority, because three voters stall at once. Measured: 0.14% with the timeout held at 15 ms. | [Six changes of timeouts and health](stall-run.md#options), of which none gained over a quarter | Two primaries that both take each payment, which is another protocol |
 | Gray run: 0.01%, or 2,400 late payments | **Missed**, except in one run of six. The last three had 7,251, 9,873 and 10,545, most of them at one fault each | Measured: where the election goes as designed, 400 to 1,500 at each capped link of the primary, and up to 650 at 10% loss. The frame waits 20 ms, a ping crosses the link in 10 to 20, and the election takes 15 to 20. A run has four such faults, so the limit is close to the target. | [Overdue frames, and a handover at one overdue commit](gray-failures.md), [overlapping reads](cold-reads.md#slow-reads-on-the-primary), [no split between two candidates](failover-timeouts.md#two-candidates-that-split-the-voters) | **Not [copying the old primary's log over its bad link](failover-timeouts.md#a-copy-over-the-bad-link)**, which is the largest cause now. Timestamps on heartbeats. A lower limit for reads: two of 10 ms leave the primary in place, which made 6,769 late once on a noisy host, and none in five faults on a quieter one. |
-| Gap at a silent failure: 25 ms at the median, 40 at worst | **Median missed**: 28 to 31 ms in churn, and 26 at a pause. Worst met: 36 | Measured: 22.7 to 25.1 ms [with the timeout held at 15 ms](failover-timeouts.md#what-the-wait-for-processors-costs). The election takes 3.2 ms of that, and the first commit 4.3. | [Adaptive detectors](failure-detection.md), [early pre-votes and resends](liveness-policy.md), [timeouts of 20, 15 and 12 ms](failover-timeouts.md), [huge pages, to close a killed node's sockets sooner](replication-io.md#hearing-of-a-kill) | A timeout that ignores moderate waits for processors, for about 3 ms. A promise that is saved in advance, for one fsync. |
-| Gap at a switchover: 20 ms | **Met**: 8.6 to 12.6 ms | Computed: [7.7 ms](failover-gap.md#stages) with round trips of 2 ms | [Resending to the candidate](liveness-policy.md#options) | |
+| Gap at a silent failure: 25 ms at the median, 40 at worst | **Median missed**: 28 to 31 ms in churn, and 26 at a pause. Worst missed: 60 at a zone's loss on a quiet host, and 151 on a noisy one | Measured: 22.7 to 25.1 ms [with the timeout held at 15 ms](failover-timeouts.md#what-the-wait-for-processors-costs). The election takes 3.2 ms of that, and the first commit 4.3. | [Adaptive detectors](failure-detection.md), [early pre-votes and resends](liveness-policy.md), [timeouts of 20, 15 and 12 ms](failover-timeouts.md), [huge pages, to close a killed node's sockets sooner](replication-io.md#hearing-of-a-kill) | A timeout that ignores moderate waits for processors, for about 3 ms. A promise that is saved in advance, for one fsync. |
+| Gap at a switchover: 20 ms | **Met**: 9 to 18.5 ms | Computed: [7.7 ms](failover-gap.md#stages) with round trips of 2 ms | [Resending to the candidate](liveness-policy.md#options) | |
 | Longest wait if the winner fails too: 70 ms | **Missed.** 93, 79 and 78 ms, in runs with eight such failures each | Measured: 66 ms with the timeout held at 15 ms. Two failovers give a gap of 49 to 57 ms, and the oldest payment and the backlog add about 10. A pool that must grow adds [0.3 ms of the application's processor time for each connection](stall-run.md#a-winner-that-fails-too), with any server. | [An inherited timeout, and two races](failover-timeouts.md#a-winner-that-stops-too), [a descriptor table that grows in advance](stall-run.md#a-winner-that-fails-too), [a candidate that resumes](failover-timeouts.md#a-candidate-that-resumes) | The same 3 ms for each failover. Moving clients from one candidate to the next before that has won. |
 
 ## Cost

@@ -397,3 +397,10 @@ These runs had [the same layout](../docs/performance.md#production-run), on thre
 \* Before nodes replaced BBR on short links. Half of the shards on quiet hosts avoided starved hosts, and none in the last run. In that run 0.2% of the payments timed out, and the final check was cut off. No payment failed in the others.
 
 On hosts that withheld at most 4% from every machine, one run of release 0.3.0 for 480 s was 0.48% late, and its echo 0.41%.
+
+## Notes on the final runs
+
+- The headline runs measured 79452b88, and those with 29 nodes, the mixed runs and the last two rows of capacity ee5f05fe. One change to elections followed. Overload ran on e13cca2d, regions and long links on e621bbb0, the splits on a disk on 77ded001, and the rest on e573fc19.
+- Earlier churn runs had only kills and power losses, and no late payment on a quiet host. The loss of a zone, added here, is what misses the targets with five voters on a disk.
+- An import into four shards on 10 cores failed in three runs of three, because the importer did not repeat a write that was refused as an overload. c1fce32e fixes that. The one run after it had 32 cores, so it does not show the fix.
+- The withheld share is that of a whole round, which includes the capacity runs beside a churn run.
