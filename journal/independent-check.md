@@ -2,6 +2,46 @@
 
 Each release was checked by a model that had written none of it. No person took part.
 
+## Format version 5
+
+Three models in turn listed the promises, and checked them on real processes with a recorder and a checker that import nothing of the product. Each read its predecessor's checker first.
+48 clients, half of them through a gateway, sent payments, `ATOMIC`, holds, reads and retries. The clusters ran on three cores, mostly on tmpfs, and the tools are not in this repository.
+
+| commit | what | requests | result |
+|---|---|---|---|
+| e13cca2d | Upgrades from 0.4.0 with a rollback and replacements; the stopped clusters and backups of all four releases, with every key compared; splits during the loss of regions; restores with payments in transit. Over 200 faults. | about 780,000 | held |
+| 545e9b70 to c39e7467 | One whole upgrade, rollback, upgrade and restore; TLS, pipelines, damaged files, exports and an import; 97 half payments; both sides of a split forced back; lost stores; expiry; holds; 20,000 payments/s | about 990,000 | held |
+
+The checker reported all 15 mutations of a record, and 622 violations after the restore of an old backup. The testers found three false sentences in the manual, which are corrected.
+Once, a repeated `recover-store` called voters "restarted" that only its first attempt had restarted, while they were partitioned from each other. It then asks for consent, although nothing is lost.
+
+Two checks were changed after they had failed. A retry of a request from 0.1.0 or 0.2.0 may have a later token. The 30 s within which writes resume start again while a stopped channel waits for its repair.
+Not checked: 40,000 payments/s, the 100 ms of a re-parent, `max_staleness`, libraries other than go-redis, `MULTI`, full disks and `--allow-unshared`.
+
+### New seeds found what the testers did not
+
+CI runs the same 100 to 300 seeds of each cluster test. The guess was that those, with their mutants, covered the payments between shards. About 11,000 unused ones then failed 19 times:
+
+| seeds | check | cause |
+|---|---|---|
+| 2 | `reply` | **Product:** [a repair kept the decline of a capture](bugs/capture-decline-without-payer.md). |
+| 1 | `journal` | **Product:** [an old receipt counted as a present agreement](bugs/agreement-time-of-old-receipt.md), so a lost credit's journal expired. |
+| 2 | `F4` | **Product:** `--allow-unshared` discarded shared frames that a reachable node had. |
+| 3 | `P5` | **Product:** two candidates split the voters of a new shard. |
+| 1 | `convergence` | **Product:** slow fsyncs kept an overtaken candidate running without end. |
+| 1 | `convergence` | **Product, open:** a failed joint recovery blocks its split until an operator cancels it. |
+| 3 | `H8` | [Recoveries around a fork](failovers-around-forks.md), whose rules and oracle were being rewritten. |
+| 2 | `exactly-once` | The checker: a deposed primary's credit stands beside a refund until the repair reverses it. |
+| 2 | `durability` | The checker did not count the damaged log of a restarted voter, which had synced the frame. |
+| 2 | `durability` | The checker asked a source that was itself a child without a commit. |
+
+A reviewer [read those changes of the checker](review-since-e13cca2d.md). 37,000 new seeds of one shard, and 10,000 with its operations, had passed at the same time. Unused seeds of the cluster tests are therefore the cheaper search.
+
+### As a new user
+
+From a fresh clone on two busy cores, the demo passed after 3 minutes, most of it compilation. **`go test ./...` failed:** the simulator's package exceeded Go's default timeout of 10 minutes, and needed 15 by itself.
+The README's command now has a longer timeout. Fewer seeds would have cut their checks of coverage.
+
 ## Format version 3, repeated
 
 The gateway, the election, expiry and prefetching changed after [the first check](#format-version-3). Another model listed the promises again, and wrote the schedule as
