@@ -26,14 +26,14 @@ CI runs the same 100 to 300 seeds of each cluster test. The guess was that those
 |---|---|---|
 | 2 | `reply` | **Product:** [a repair kept the decline of a capture](bugs/capture-decline-without-payer.md). |
 | 1 | `journal` | **Product:** [an old receipt counted as a present agreement](bugs/agreement-time-of-old-receipt.md), so a lost credit's journal expired. |
-| 2 | `F4` | **Product:** `--allow-unshared` discarded shared frames that a reachable node had. |
+| 2 | `F4` | **Product:** `--allow-unshared` discarded shared frames that a reachable node had. Only one of the two was traced; both pass with the fix. |
 | 3 | `P5` | **Product:** two candidates split the voters of a new shard. |
 | 1 | `convergence` | **Product:** slow fsyncs kept an overtaken candidate running without end. |
 | 1 | `convergence` | **Product, open:** a failed joint recovery blocks its split until an operator cancels it. |
-| 3 | `H8` | [Recoveries around a fork](failovers-around-forks.md), whose rules and oracle were being rewritten. |
+| 3 | `H8` | Two were [the oracle's mistake](failovers-around-forks.md). The third preceded joint recoveries, and was not traced. |
 | 2 | `exactly-once` | The checker: a deposed primary's credit stands beside a refund until the repair reverses it. |
 | 2 | `durability` | The checker did not count the damaged log of a restarted voter, which had synced the frame. |
-| 2 | `durability` | The checker asked a source that was itself a child without a commit. |
+| 2 | `durability` | The checker asked a source that was itself a child without a commit. The second has the same message, and was not traced. |
 
 A reviewer [read those changes of the checker](review-since-e13cca2d.md). 37,000 new seeds of one shard, and 10,000 with its operations, had passed at the same time. Unused seeds of the cluster tests are therefore the cheaper search.
 
