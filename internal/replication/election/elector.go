@@ -37,6 +37,7 @@ type Elector struct {
 	disk        DiskMonitor
 	roundTrips  RoundTrips
 	delays      Delays
+	sentPings   sentPings
 	ping        pacing.Pacer
 	// delayPing paces the pings of a voter that has lacked a leader's stream since followedAt.
 	delayPing  pacing.Pacer

@@ -31,7 +31,7 @@ func (e *Elector) getLatency(v *View) Latency {
 }
 
 func (e *Elector) pingMembers(v *View, actions *Actions) {
-	ping := &Ping{SentAt: v.getExactTime(), Overdue: e.findOverdueFrame(v)}
+	ping := e.sentPings.build(v.getExactTime(), e.findOverdueFrame(v))
 	for _, member := range v.Membership.Current.AckSet {
 		if member.ID != v.getID() {
 			e.roundTrips.RecordPing(member.ID, ping.SentAt)
@@ -53,8 +53,11 @@ func (e *Elector) HandlePing(v *View, from string, ping Ping) (actions Actions) 
 	return actions
 }
 
-// HandlePong takes the answer to a Ping.
+// HandlePong takes the answer to a Ping, unless another process has sent that.
 func (e *Elector) HandlePong(now time.Duration, from string, pong Pong) {
+	if !e.sentPings.isAnsweredBy(pong) {
+		return
+	}
 	e.roundTrips.RecordAnswer(from, pong.SentAt, now, pong.Latency)
 	e.leader.regionLinks.record(from, max(now-pong.SentAt, 0))
 	e.delays.RecordPong(from, pong.SentAt, now, pong.IsInSlowWrite)
@@ -66,7 +69,7 @@ func (e *Elector) measureDelays(v *View, actions *Actions) {
 	if v.IsLeading || v.IsFollowing && !e.hasPreVoted || !v.IsVoter {
 		e.followedAt = v.Now
 	} else if v.Now-e.followedAt >= ResendInterval && e.delayPing.TryAcquire(v.Now, ResendInterval) {
-		actions.send(&Ping{SentAt: v.getExactTime()}, v.listOtherVoters()...)
+		actions.send(e.sentPings.build(v.getExactTime(), nil), v.listOtherVoters()...)
 	}
 }
 

@@ -83,7 +83,7 @@ func (e *Elector) tickLeader(v *View, elapsed, stalled time.Duration, service Se
 		l.slowWriteAt = v.Now
 	}
 	l.starvation.tick(elapsed, service.StolenPercent, leadership)
-	l.regionLinks.tick(v, actions)
+	l.regionLinks.tick(v, &e.sentPings, actions)
 	l.regionReturn.tick(v, leadership, elapsed)
 	e.startStepDown(v, e.chooseStepDown(v, leadership, latency), actions)
 }

@@ -82,7 +82,7 @@ func (l *regionLinks) record(id string, roundTrip time.Duration) {
 	l.roundTrips[id] = roundTrip
 }
 
-func (l *regionLinks) tick(v *View, actions *Actions) {
+func (l *regionLinks) tick(v *View, pings *sentPings, actions *Actions) {
 	if !v.hasRegionRule() && (v.Plan.PrimaryRegion == "" || v.Self.Region == v.Plan.PrimaryRegion) || !l.ping.TryAcquire(v.Now, regionPingInterval) {
 		return
 	}
