@@ -152,6 +152,9 @@ func (v SplitView) describePendingCopy() string {
 			return fmt.Sprintf("copying to shard %d: %d of %d nodes have caught up; %s", child.ID, len(child.selectNodes(child.isCopied)), len(child.Layout.Nodes),
 				child.describeCopy(node.ID))
 		}
+		if health.Reachable && v.hasRemoteFallbackParent(node) {
+			return fmt.Sprintf("waiting to fork: %s streams from %s in another region, not from primary=%s", node.ID, health.Status.Parent, v.Source.Record.Primary)
+		}
 		if health.Reachable {
 			statuses = append(statuses, health.Status)
 		}
@@ -160,6 +163,14 @@ func (v SplitView) describePendingCopy() string {
 		return "waiting to fork: " + err.Error()
 	}
 	return ""
+}
+
+// hasRemoteFallbackParent reports whether node is a voter of the child in the region of the source's primary, but streams
+// from another region. The fork would cross that link twice before the voter could run.
+func (v SplitView) hasRemoteFallbackParent(node topology.NodeSpec) bool {
+	id := v.Child.Health[node.ID].Status.Parent
+	parentRegion := cmp.Or(v.Source.Layout.Nodes[id].Region, v.Child.Layout.Nodes[id].Region, node.Region)
+	return isVoter(node) && node.Region == v.Source.Layout.Nodes[v.Source.Record.Primary].Region && parentRegion != node.Region
 }
 
 // describeCopy leaves out the lag, with which each poll would rewrite the operation for hours.

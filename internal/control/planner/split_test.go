@@ -241,3 +241,23 @@ func TestForcedFailoverNeedsStoppedChildThatStoreHasLost(t *testing.T) {
 		}
 	}
 }
+
+// A voter catches up from another region if only that still has the frames. It then returns to the source's primary.
+func TestSplitWaitsForVoterThatStreamsFromAnotherRegion(t *testing.T) {
+	ready := newReadySplit(t)
+	region := ready.Source.Layout.Nodes[ready.Source.Record.Primary].Region
+	isRemote := func(node topology.NodeSpec) bool { return node.Region != region }
+	for _, node := range ready.Child.Layout.ListNodes() {
+		for _, parent := range slices.Concat(ready.Source.Layout.ListNodes(), ready.Child.Layout.ListNodes()) {
+			view := newReadySplit(t)
+			view.Child = changeHealth(view.Child, node.ID, func(health *Health) { health.Status.Parent = parent.ID })
+			pending := view.describePendingCopy()
+			if shouldWait := isVoter(node) && !isRemote(node) && isRemote(parent); (pending != "") != shouldWait {
+				t.Errorf("node=%s with parent=%s gives pending=%q, expected a wait=%t", node.ID, parent.ID, pending, shouldWait)
+			}
+		}
+	}
+	if !slices.ContainsFunc(ready.Source.Layout.ListNodes(), isRemote) {
+		t.Error("the source has no node in another region")
+	}
+}
