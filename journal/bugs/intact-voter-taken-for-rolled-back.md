@@ -13,7 +13,7 @@ would have to be cumulative to keep every refusal, and would then fill up.
 
 ## Open: marks from before a forced failover
 
-- **Found by:** seed 2330012450 of `TestOperationSeeds`. It was not tried on real processes.
+- **Found by:** seed 2330012450 of `TestOperationSeeds`, and again seed 3400002859 at c1fce32. It was not tried on real processes.
 - **Cause:** A voter that has missed the fence keeps its marks. It discards the frames that the failover lost, and restarts before it has one of the new generation. Its log then ends below the mark of a committed frame.
   In the seed that erased only an incarnation that no longer counted. One that the new ack set names would lose its vote until it is added again.
 - **Not done:** `Covers` could accept a disk whose promise is of a later generation than the mark. The simulator's own rule for a proven rollback would have to be relaxed with it, and the present refusal is safe.
