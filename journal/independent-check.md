@@ -11,11 +11,13 @@ Three models in turn listed the promises, and checked them on real processes wit
 |---|---|---|---|
 | e13cca2d | Upgrades from 0.4.0 with a rollback and replacements; the stopped clusters and backups of all four releases, with every key compared; splits during the loss of regions; restores with payments in transit. Over 200 faults. | about 780,000 | held |
 | 545e9b70 to c39e7467 | One whole upgrade, rollback, upgrade and restore; TLS, pipelines, damaged files, exports and an import; 97 half payments; both sides of a split forced back; lost stores; expiry; holds; 20,000 payments/s | about 990,000 | held |
+| e573fc19 to 6f051bab | Racing elections, conflicting pipelines, six forced failovers with repairs, holds, expiry, lost stores, and an upgrade with a rollback | 12 runs | held |
 
 The checker reported all 15 mutations of a record, and 622 violations after the restore of an old backup. The testers found three false sentences in the manual, which are corrected.
 Once, a repeated `recover-store` called voters "restarted" that only its first attempt had restarted, while they were partitioned from each other. It then asks for consent, although nothing is lost.
 
 Two checks were changed after they had failed. A retry of a request from 0.1.0 or 0.2.0 may have a later token. The 30 s within which writes resume start again while a stopped channel waits for its repair.
+The third model found both wider than the manual, and narrowed them before its runs. Its test of holds fails on e13cca2d, which let a hold [last too long](holds.md) after a restart.
 Not checked: 40,000 payments/s, the 100 ms of a re-parent, `max_staleness`, libraries other than go-redis, `MULTI`, full disks and `--allow-unshared`.
 
 ### New seeds found what the testers did not
@@ -36,6 +38,11 @@ CI runs the same 100 to 300 seeds of each cluster test. The guess was that those
 | 2 | `durability` | The checker asked a source that was itself a child without a commit. The second has the same message, and was not traced. |
 
 A reviewer [read those changes of the checker](review-since-e13cca2d.md). 37,000 new seeds of one shard, and 10,000 with its operations, had passed at the same time. Unused seeds of the cluster tests are therefore the cheaper search.
+
+After those fixes, 10,200 more seeds of all kinds failed three times, without a wrong result: [a clone's pongs](bugs/pong-for-clone.md), [a fork through a remote relay](bugs/fork-through-remote-relay.md), and a known bug of watermarks.
+The rate of failures fell from 1 in 600 to 1 in 3,400, so more seeds will probably find more.
+
+On commit c301a1b, the 100,000 seeds of one shard from 2600000000 had all passed; 4.8% were blocked and 2.6% ended early. Two of 30,000 seeds of `TestOperationSeeds` had failed before commit 5206680, which fixes one.
 
 ### As a new user
 
