@@ -3,6 +3,9 @@ package election
 import (
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
 )
 
 func TestOnlyAnswersToOwnPingsLengthenTimeouts(t *testing.T) {
@@ -22,5 +25,25 @@ func TestOnlyAnswersToOwnPingsLengthenTimeouts(t *testing.T) {
 	e.HandlePong(now, "voter2", Pong{SentAt: own.SentAt})
 	if allowance := e.GetLinkAllowance(); allowance != delayFactor*roundTrip {
 		t.Errorf("the answer to an own ping gives allowance=%s, expected %s", allowance, delayFactor*roundTrip)
+	}
+}
+
+// queriesAtTick answers only GetTimeSinceTick.
+type queriesAtTick struct{ Queries }
+
+func (queriesAtTick) GetTimeSinceTick() time.Duration { return 0 }
+
+func TestAnswerToRegionPingMeasuresRoundTrip(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	v := &View{Queries: queriesAtTick{}, Now: time.Minute, Self: shard.Peer{ID: "voter1", Region: "home"}, Plan: &shard.Plan{}}
+	v.Membership.Current = durability.Configuration{Rule: durability.RegionMajority, AckSet: []durability.Member{{ID: "voter2", Region: "east"}}}
+	var e Elector
+	var actions Actions
+	e.leader.regionLinks.tick(v, &e.sentPings, &actions)
+	for _, message := range actions.Messages {
+		e.HandlePong(v.Now+roundTrip, message.To, Pong{SentAt: message.Payload.(*Ping).SentAt})
+	}
+	if longest := e.leader.regionLinks.getLongest(v); longest != roundTrip {
+		t.Errorf("round_trip=%s, expected %s", longest, roundTrip)
 	}
 }

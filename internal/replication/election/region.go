@@ -91,7 +91,7 @@ func (l *regionLinks) tick(v *View, pings *sentPings, actions *Actions) {
 	}
 	for _, member := range v.Membership.Current.AckSet {
 		if member.Region != v.Self.Region {
-			actions.send(&Ping{SentAt: v.getExactTime()}, member.ID)
+			actions.send(pings.build(v.getExactTime(), nil), member.ID)
 		}
 	}
 }
