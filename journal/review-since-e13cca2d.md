@@ -2,7 +2,7 @@
 
 **Problem.** Joint recoveries, the repair of heirs and several fixes for single seeds each changed an oracle together with the product, and so could pass by relaxing it.
 The reviewer, a model that wrote none of them, read every change to a test, an oracle, a mutant and `.ci/run`, and the product's changes outside `bench/`. It found no change that hid a wrong answer, and no loss or wrong answer in the product.
-That rests mostly on reading. Nobody has reviewed the reviewer's own three changes, which are 531c89e6. The commits from d9438e3c to 1e4d744f change only documents.
+That rests mostly on reading. A second model read the reviewer's own three changes, which are 531c89e6, and all later commits through 32538b7b. It found no weaker check, and [one bug of the product](bugs/pong-for-clone.md). The commits from d9438e3c to 1e4d744f change only documents.
 
 ## Changed
 
@@ -37,7 +37,7 @@ With the first three, 100 seeds of each of the five cluster tests that have spli
 
 ## Wider than their reasons
 
-These two came too late for a narrower check to be run on all seeds, and are unchanged.
+Commit 4b7f1387 has since narrowed both to their sound part, which the second reviewer confirmed.
 
 | Relaxation | What is sound | What is not |
 |---|---|---|
