@@ -7,7 +7,7 @@ import (
 )
 
 // number is that of the changelog's first section.
-const number = "0.5.0"
+const number = "0.6.0"
 
 // version is set by packaging/build.
 var version string

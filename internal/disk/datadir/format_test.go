@@ -25,7 +25,7 @@ func TestFormatVersionNeverFallsAndNewerOneIsRefused(t *testing.T) {
 			}
 		}
 	}
-	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), "supports format_version=5 but not format_version=6") {
+	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), "supports format_version=6 but not format_version=7") {
 		t.Errorf("Open gave error %v, expected one that names both versions", err)
 	}
 }

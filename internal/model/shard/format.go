@@ -17,9 +17,11 @@ const (
 	FormatVersion4 FormatVersion = 4
 	// FormatVersion5 adds ATOMIC, and the other records and messages that docs/formats.md lists for it.
 	FormatVersion5 FormatVersion = 5
+	// FormatVersion6 adds the records, messages and results that docs/formats.md lists for it.
+	FormatVersion6 FormatVersion = 6
 	// MinFormatVersion is the lowest version at which a shard runs. An older data directory
 	// is raised to it when a node opens it, and an older backup when it is restored.
 	MinFormatVersion = FormatVersion4
 	// MaxFormatVersion is the highest version that this build supports.
-	MaxFormatVersion = FormatVersion5
+	MaxFormatVersion = FormatVersion6
 )

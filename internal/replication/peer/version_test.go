@@ -55,7 +55,7 @@ func TestRefusedChildLearnsBothVersions(t *testing.T) {
 	transport := &Transport{options: Options{NodeID: "parent", Format: &memoryFormat{version: 1}}}
 	for expected, greeting := range map[string]hello{
 		"node=child runs version=first-release, which supports format_version=1 but not format_version=2": {Version: 1},
-		"supports format_version=5 but not format_version=6":                                              {Version: 6, Build: shard.Build{MaxFormatVersion: 6}},
+		"supports format_version=6 but not format_version=7":                                              {Version: 7, Build: shard.Build{MaxFormatVersion: 7}},
 	} {
 		parent, child := newConnectionPair(t)
 		greeting.From, greeting.Subscription = "child", &tree.Subscription{}
