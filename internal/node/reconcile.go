@@ -13,11 +13,16 @@ import (
 	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/serving/command"
 )
 
-// maxJournalPageSize bounds the entries of one response.
-const maxJournalPageSize = 4 << 20
+const (
+	// maxJournalPageSize bounds the entries of one response.
+	maxJournalPageSize = 4 << 20
+	// maxRepairRequestSize holds, in base64, any entry that a frame has held.
+	maxRepairRequestSize = 2 * frame.MaxPayloadSize
+)
 
 // registerReconciliation adds the routes of `cascade reconcile`. Status 409 means that no other primary would do better.
 func (h *Host) registerReconciliation(mux *http.ServeMux) {
@@ -76,12 +81,18 @@ func (h *Host) serveJournal(request *http.Request) (batches []channel.Batch, err
 }
 
 func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, err error) {
-	repair, err := jsonhttp.Decode[nodeapi.RepairRequest](request)
+	repair, err := jsonhttp.DecodeUpTo[nodeapi.RepairRequest](request, maxRepairRequestSize)
 	if err != nil {
 		return result, err
 	}
+	r, routes := h.runtime.Load(), h.routes.Load()
+	if r == nil || routes == nil {
+		return result, errOpening
+	}
 	var call *command.Call
-	switch {
+	switch shardCount := len(routes.Shards); {
+	case !repair.IsAmong(shardCount) || repair.HeirRange != nil && !repair.HeirRange.IsAmong(shardCount):
+		err = fmt.Errorf("expected two different shards below shard_count=%d", shardCount)
 	case repair.HeirRange != nil:
 		call, err = command.NewHeirRepairCall(*repair.HeirRange, repair.Batch)
 	case repair.Half == reconcile.HalfDebit && repair.Source == h.spec.Shard:
@@ -94,21 +105,18 @@ func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, 
 	if err != nil {
 		return result, jsonhttp.Errorf(http.StatusBadRequest, "repair channel=%s: %v", repair.ID, err)
 	}
-	r := h.runtime.Load()
-	if r == nil {
-		return result, errOpening
-	}
 	outcome := call.GetChannelResult()
 	for isDone := false; !isDone; isDone = !outcome.NeedsMoreSteps {
 		if err := r.executor.ExecuteCall(request.Context(), call); err != nil {
 			return result, err
 		}
+		if len(outcome.Overdrafts)+len(outcome.Unrecorded) > 0 {
+			h.Logger.Warn("restored debits need attention", "channel", repair.ID, "overdrawn_accounts", outcome.Overdrafts, "unrecorded_payments", outcome.Unrecorded)
+		}
+		result.Overdrafts, result.Unrecorded = append(result.Overdrafts, outcome.Overdrafts...), append(result.Unrecorded, outcome.Unrecorded...)
 	}
 	if outcome.Err != nil {
 		return result, jsonhttp.Errorf(http.StatusConflict, "%v", outcome.Err)
 	}
-	if len(outcome.Overdrafts)+len(outcome.Unrecorded) > 0 {
-		h.Logger.Warn("restored debits need attention", "channel", repair.ID, "overdrawn_accounts", outcome.Overdrafts, "unrecorded_payments", outcome.Unrecorded)
-	}
-	return nodeapi.RepairResult{Overdrafts: outcome.Overdrafts, Unrecorded: outcome.Unrecorded}, nil
+	return result, nil
 }

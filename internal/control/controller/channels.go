@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -55,6 +56,7 @@ type channelAudit struct {
 	loss     *reconcile.Loss
 	outbound channel.Outbound
 	held     channel.Held
+	readAt   time.Time
 	// awaitsReceipt is reconcile.Cut.AwaitsReceipt.
 	awaitsReceipt bool
 	cut           reconcile.Cut
@@ -69,7 +71,7 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 			return result, err
 		}
 	}
-	result.outbound, result.held = states[2].FindOutbound(id), states[2].Held
+	result.outbound, result.held, result.readAt = states[2].FindOutbound(id), states[2].Held, time.Now()
 	cut := reconcile.NewCut(id, states)
 	audit := reconcile.NewAudit(id, cut)
 	result.awaitsReceipt = cut.AwaitsReceipt()
@@ -87,6 +89,21 @@ func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result ch
 		result.heirLosses, err = c.listHeirLosses(ctx, id, cut)
 	}
 	return result, err
+}
+
+// waitForSettlement returns nil once the source has settled the entries that were in transit at audit.
+func (c *controller) waitForSettlement(ctx context.Context, id channel.ID, audit *channelAudit) error {
+	const checkInterval = 50 * time.Millisecond
+	for watch := reconcile.NewSettlementWatch(audit.outbound, audit.readAt); !watch.IsDone(); {
+		state, err := c.readChannels(ctx, id.Source, id.Destination)
+		if err == nil {
+			err = watch.Observe(state.FindOutbound(id), time.Now())
+		}
+		if err != nil || !watch.IsDone() && !wakeup.Sleep(ctx, checkInterval) {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return nil
 }
 
 func (c *controller) listHeirLosses(ctx context.Context, id channel.ID, cut reconcile.Cut) ([]reconcile.HeirLoss, error) {

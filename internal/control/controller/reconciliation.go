@@ -65,6 +65,9 @@ func (t *task) reconcileShard(ctx context.Context) error {
 			report.Add(audit.totals)
 			report.BlockedCount, err = audit.held.BlockedCount, audit.checkHealth()
 		}
+		if err == nil {
+			err = t.waitForSettlement(ctx, id, audit)
+		}
 		if t.publishReconciliation(report); err != nil {
 			failures = append(failures, fmt.Errorf("channel=%s: %w", id, err))
 		}

@@ -19,6 +19,11 @@ type ID struct {
 
 func (id ID) String() string { return fmt.Sprintf("%d->%d", id.Source, id.Destination) }
 
+// IsAmong reports whether id joins two different shards of a cluster that has shardCount.
+func (id ID) IsAmong(shardCount int) bool {
+	return id.Source != id.Destination && min(id.Source, id.Destination) >= 0 && max(id.Source, id.Destination) < shardCount
+}
+
 // Position summarizes the first Number entries of a channel.
 type Position struct {
 	Number uint64 `json:"number"`
@@ -157,11 +162,19 @@ type Status struct {
 	BacklogCount uint64 `json:"backlog_count"`
 	// DelayMs is for how long some have waited without any being decided.
 	DelayMs int64 `json:"delay_ms"`
+	// UnsettledCount counts the decided entries whose outcomes the source has yet to apply.
+	UnsettledCount uint64 `json:"unsettled_count,omitempty"`
+	// SettlementDelayMs is for how long some of those have waited without any being settled.
+	SettlementDelayMs int64 `json:"settlement_delay_ms,omitempty"`
+	// Refusal is that of the last receipt.
+	Refusal string `json:"refusal,omitempty"`
+	// IsDiskFull is that of the last receipt without a refusal.
+	IsDiskFull bool `json:"disk_full,omitempty"`
 }
 
 // Report is a primary's view of its payments to other shards.
 type Report struct {
-	// Channels lists those that are stopped or have a backlog.
+	// Channels lists those that are stopped, have a backlog or a late settlement, or lead to a full disk.
 	Channels []Status `json:"channels,omitempty"`
 	// BlockedCount is that of Held.
 	BlockedCount int64 `json:"blocked_count,omitempty"`
