@@ -39,6 +39,7 @@ type restoreFlags struct {
 	lastTokens    []string
 	beforeTokens  []string
 	timeText      string
+	missingShards []int
 	isDryRun      bool
 	isJSON        bool
 }
@@ -50,6 +51,10 @@ type restoreReport struct {
 	Warning string          `json:"warning,omitempty"`
 	// Channels covers only the pairs of shards that this command has restored.
 	Channels []reconcile.ChannelCheck `json:"channels,omitempty"`
+
+	// permittedPeers lists the shards that a restored channel may name.
+	permittedPeers []int
+	plans          map[int]backup.Plan
 }
 
 // restoredShard is the position that a shard's target stands for.
@@ -100,6 +105,7 @@ Relays and readers take snapshots from the voters.`,
 	flags.StringSliceVar(&f.lastTokens, "gtid", nil, "last transaction to restore, as `shard:epoch:sequence`; one for each shard at most")
 	flags.StringSliceVar(&f.beforeTokens, "before", nil, "first transaction to leave out, as `shard:epoch:sequence`")
 	flags.StringVar(&f.timeText, "time", "", "restore the shards without --gtid or --before to this RFC 3339 `time`")
+	flags.IntSliceVar(&f.missingShards, "accept-missing-shards", nil, "restore payments with these `shards`, which the target lacks, although their other halves are lost")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "print the plan and change nothing")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 	return command
@@ -115,10 +121,7 @@ func (f *restoreFlags) run(command *cobra.Command) error {
 		report.printPlan(output)
 	}
 	if !f.isDryRun {
-		if err := restoreNodes(command.Context(), report.Nodes); err != nil {
-			return fmt.Errorf("%w; the same command resumes the restore", err)
-		}
-		if report.Channels, err = checkRestoredChannels(report.Nodes); err != nil {
+		if err := report.restoreNodes(command.Context()); err != nil {
 			return err
 		}
 	}
@@ -155,27 +158,42 @@ func (r restoreReport) printPlan(output io.Writer) {
 	}
 }
 
-func restoreNodes(ctx context.Context, nodes []*restoredNode) error {
+// restoreNodes installs no node's data before every node's is staged and checked, so a refusal leaves the directories free for another target.
+func (r *restoreReport) restoreNodes(ctx context.Context) (err error) {
+	staged := make([]*backup.Staged, len(r.Nodes))
+	defer func() {
+		for _, data := range staged {
+			if data != nil {
+				err = errors.Join(err, data.Close())
+			}
+		}
+	}()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSnapshots)
-	for _, node := range nodes {
-		group.Go(func() error {
-			result, err := node.plan.Restore(ctx, node.options, restoreMemoryBudget)
-			node.Result = &result
+	for index, node := range r.Nodes {
+		group.Go(func() (err error) {
+			staged[index], err = node.plan.Stage(ctx, node.options, restoreMemoryBudget)
 			return err
 		})
 	}
-	return group.Wait()
-}
-
-func checkRestoredChannels(nodes []*restoredNode) (checks []reconcile.ChannelCheck, err error) {
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("%w; the same command resumes the restore", err)
+	}
 	states := map[int]channel.State{}
-	for _, node := range nodes {
-		if states[node.Shard], err = node.plan.ReadChannels(node.options); err != nil {
-			return nil, err
+	for index, node := range r.Nodes {
+		states[node.Shard], node.Result = staged[index].Channels, &staged[index].Result
+		if err := reconcile.CheckPeers(states[node.Shard], r.permittedPeers); err != nil {
+			return fmt.Errorf("shard=%d knows of a split that the target of the split's source precedes: %w. Nothing is installed. %s, "+
+				"or pass --accept-missing-shards to keep half payments that no command repairs", node.Shard, err, describeEarlierTarget(r.plans, node.plan))
 		}
 	}
-	return reconcile.CheckChannels(states), nil
+	r.Channels = reconcile.CheckChannels([3]map[int]channel.State{states, states, states})
+	for index, data := range staged {
+		if err := data.Install(); err != nil {
+			return fmt.Errorf("install data_directory=%s: %w; the same command resumes the restore", r.Nodes[index].options.Path, err)
+		}
+	}
+	return nil
 }
 
 // isOneInstant reports whether the flags name one time, or one transaction whose time the other shards take.
@@ -212,8 +230,9 @@ func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report re
 	if err != nil {
 		return report, err
 	}
+	report.permittedPeers, report.plans, report.Warning = slices.Concat(cluster.ListShards(), f.missingShards), plans, describeUnarchivedShards(plans)
 	if targets[0] == (backup.Target{}) {
-		report.Warning = describeOmittedShards(cluster, archived)
+		report.Warning += describeOmittedShards(cluster, archived)
 	}
 	if len(targets) > 1 && !f.isOneInstant() {
 		report.Warning += partialPaymentsWarning
@@ -239,8 +258,8 @@ func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report re
 
 func (f *restoreFlags) selectNodes(cluster *config.Cluster) ([]config.Node, error) {
 	for _, id := range f.nodeIDs {
-		if _, err := cluster.FindNode(id); err != nil {
-			return nil, err
+		if !slices.ContainsFunc(cluster.Nodes, func(node config.Node) bool { return node.ID == id }) {
+			return nil, fmt.Errorf("--node=%q: the cluster file has no such node in any shard", id)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/tools/backup"
@@ -63,4 +64,22 @@ func describeOmittedShards(cluster *config.Cluster, archived []backup.Repository
 		return ""
 	}
 	return fmt.Sprintf("the writes of shards=%s are left out, because the archives of their sources end before the splits. ", formatShards(omitted))
+}
+
+// describeUnarchivedShards warns of the shards that plans restore from their sources alone, or returns "".
+func describeUnarchivedShards(plans map[int]backup.Plan) string {
+	unarchived := slices.DeleteFunc(slices.Sorted(maps.Keys(plans)), func(shard int) bool { return plans[shard].Repository.Shard == shard })
+	if len(unarchived) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the location has nothing of shards=%s, so they are restored as of their splits, without any later write. ", formatShards(unarchived))
+}
+
+// describeEarlierTarget advises a target that precedes that of refused.
+func describeEarlierTarget(plans map[int]backup.Plan, refused backup.Plan) string {
+	earliest := slices.MinFunc(slices.Collect(maps.Values(plans)), func(a, b backup.Plan) int { return a.Time.Compare(b.Time) })
+	if !earliest.Time.Before(refused.Time) {
+		return "Restore every node to a --time before that split"
+	}
+	return fmt.Sprintf("Restore every node with --time %s, at which shard=%d stops", earliest.Time.UTC().Format(time.RFC3339Nano), earliest.Repository.Shard)
 }

@@ -227,7 +227,7 @@ func (a *Archiver) addSnapshot(ctx context.Context) error {
 	if err != nil || a.options.Retention == 0 {
 		return err
 	}
-	return a.options.Repository.prune(ctx, catalog, a.options.Retention-time.Since(a.exportedAt), a.options.SnapshotInterval)
+	return a.options.Repository.prune(ctx, catalog, a.getRetentionPolicy(), time.Since(a.exportedAt))
 }
 
 // tryDonors calls attempt once with each donor until it succeeds, or the location fails. After a slow failure it lists

@@ -82,7 +82,7 @@ func (a *Archiver) runInterval(ctx context.Context) error {
 func (f *fixture) prune(retention time.Duration) {
 	catalog, err := f.repository.ReadCatalog(f.t.Context())
 	require(f.t, err)
-	require(f.t, f.repository.prune(f.t.Context(), catalog, retention, time.Hour))
+	require(f.t, f.repository.prune(f.t.Context(), catalog, retentionPolicy{retention, time.Hour}, 0))
 }
 
 func (f *fixture) listObjects(directory string) []objectstore.Object {
@@ -103,6 +103,15 @@ func (f sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func newNodeOptions(disk vfs.FS) datadir.Options {
 	return datadir.Options{FS: sizedFS{disk, 1 << 40}, Path: "/data", ClusterID: "restored", NodeID: "node"}
+}
+
+// Restore stages and installs p.
+func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget int64) (Result, error) {
+	staged, err := p.Stage(ctx, options, memoryBudget)
+	if err != nil {
+		return Result{}, err
+	}
+	return staged.Result, errors.Join(staged.Install(), staged.Close())
 }
 
 func (f *fixture) restore(disk vfs.FS, target Target) (Result, error) {
@@ -307,7 +316,7 @@ func TestPruneKeepsTheRetentionWindow(t *testing.T) {
 	for index, s := range catalog.Snapshots {
 		catalog.Snapshots[index].storedAt = s.Time // File times are coarser than these intervals.
 	}
-	require(t, f.repository.prune(t.Context(), catalog, catalog.getLastSnapshot().Time.Sub(cutoff), time.Hour))
+	require(t, f.repository.prune(t.Context(), catalog, retentionPolicy{catalog.getLastSnapshot().Time.Sub(cutoff), time.Hour}, 0))
 	f.requireRestore(Target{Time: cutoff}, newGTID(1, 30))
 	f.requireRestore(Target{GTID: newGTID(1, 21)}, newGTID(1, 21))
 	f.requireNotCovered(Target{GTID: newGTID(1, 19)})

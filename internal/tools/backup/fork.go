@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
+	"example.com/cascade/internal/base/objectstore"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/split"
@@ -111,8 +113,20 @@ func (p Plan) ListForks() []split.Fork {
 	})
 }
 
+// hasArchive reports whether r has any generation, snapshot or log, even one that no restore can use.
+func (r Repository) hasArchive(ctx context.Context) (bool, error) {
+	for directory, pattern := range documentNamePatterns {
+		if objects, err := r.listOwnObjects(ctx, r.formatName(directory), "", pattern); err != nil || len(objects) > 0 {
+			return true, err
+		}
+	}
+	objects, err := r.Store.List(ctx, r.formatName(logDirectory), "")
+	return slices.ContainsFunc(objects, func(object objectstore.Object) bool { return chunkNamePattern.MatchString(path.Base(object.Name)) }), err
+}
+
 // PlanShards plans the first shardCount shards of r's cluster and each shard whose fork their plans include, so that every slot has
 // one owner. targets is indexed by shard. A shard beyond it stops with its source.
+// Without a target, a child that has no archive gets the plan of its source up to the fork.
 func (r Repository) PlanShards(ctx context.Context, shardCount int, targets []Target) (map[int]Plan, error) {
 	plans := make(map[int]Plan)
 	var addShard func(shard int, target Target, fork *split.Fork) error
@@ -120,14 +134,15 @@ func (r Repository) PlanShards(ctx context.Context, shardCount int, targets []Ta
 		if r.Shard = shard; shard < len(targets) {
 			target = targets[shard]
 		}
-		var catalog Catalog
-		if err := catalog.readGenerations(ctx, r); err != nil {
-			return err
-		}
-		if fork != nil && catalog.highestNumber == 0 && target == (Target{}) {
-			plan, err := r.planFork(ctx, *fork) // Nothing after the fork is archived.
-			plans[shard] = plan
-			return err
+		if fork != nil && target == (Target{}) {
+			isArchived, err := r.hasArchive(ctx)
+			if err != nil {
+				return err
+			}
+			if !isArchived {
+				plans[shard], err = r.planFork(ctx, *fork)
+				return err
+			}
 		}
 		plan, err := r.PlanRestore(ctx, target)
 		if plans[shard] = plan; err != nil {

@@ -17,6 +17,9 @@ var (
 	snapshotNamePattern   = regexp.MustCompile(`^[A-Z2-7]{26,}\.json$`)
 	partNamePattern       = regexp.MustCompile(`^[A-Z2-7]{26,}-\d+$`)
 	chunkNamePattern      = regexp.MustCompile(`^\d{20}-\d{20}\.zst$`)
+
+	// documentNamePatterns is indexed by directory.
+	documentNamePatterns = map[string]*regexp.Regexp{generationsDirectory: generationNamePattern, snapshotsDirectory: snapshotNamePattern}
 )
 
 // listOwnObjects returns the objects directly in directory whose names start with namePrefix and match pattern.

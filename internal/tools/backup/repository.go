@@ -109,21 +109,26 @@ type Repository struct {
 	Shard     int
 }
 
-// ListRepositories returns the shards that store has backups of, in order.
+// ListRepositories returns the shards that store has generations or snapshots of, in order.
 func ListRepositories(ctx context.Context, store objectstore.Store) ([]Repository, error) {
-	objects, err := store.List(ctx, generationsDirectory, "")
 	var repositories []Repository
-	for _, object := range objects {
-		if parts := strings.Split(object.Name, "/"); len(parts) == 4 && generationNamePattern.MatchString(parts[3]) {
-			if number, err := strconv.Atoi(parts[2]); err == nil {
-				repositories = append(repositories, Repository{store, parts[1], number})
+	for directory, pattern := range documentNamePatterns {
+		objects, err := store.List(ctx, directory, "")
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range objects {
+			if parts := strings.Split(object.Name, "/"); len(parts) == 4 && pattern.MatchString(parts[3]) {
+				if number, err := strconv.Atoi(parts[2]); err == nil {
+					repositories = append(repositories, Repository{store, parts[1], number})
+				}
 			}
 		}
 	}
 	slices.SortFunc(repositories, func(a, b Repository) int {
 		return cmp.Or(cmp.Compare(a.ClusterID, b.ClusterID), cmp.Compare(a.Shard, b.Shard))
 	})
-	return slices.Compact(repositories), err
+	return slices.Compact(repositories), nil
 }
 
 func (r Repository) formatName(directory string, names ...string) string {

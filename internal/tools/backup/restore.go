@@ -41,12 +41,6 @@ type restoreProgress struct {
 	Channels channel.State `json:"channels"`
 }
 
-// ReadChannels returns the ends of the channels in the data that Restore has created with options.
-func (p Plan) ReadChannels(options datadir.Options) (channel.State, error) {
-	progress, _, err := p.readProgress(options)
-	return progress.Channels, err
-}
-
 // CheckDestination returns an error if the data directory of options has any
 // data but the unused result of this plan, for the same cluster and shard.
 func (p Plan) CheckDestination(options datadir.Options) error {
@@ -79,40 +73,66 @@ func (p Plan) readProgress(options datadir.Options) (progress restoreProgress, i
 	return progress, true, nil
 }
 
-// Restore creates a node's data directory as planned. It verifies each object's
+// Staged is restored data that no node uses before Install. It locks its data directory until Close.
+type Staged struct {
+	Result
+	// Channels holds the ends of the shard's channels at the target.
+	Channels channel.State
+
+	directory   *datadir.Directory
+	state       shard.DurableState
+	isInstalled bool
+}
+
+// Stage fills the staging area of a node's data directory as planned. It verifies each object's
 // SHA-256, storage's own checksums and the log's hash chain, and takes an older
 // snapshot in place of a damaged one. After a failure the directory has no data
 // that a node would use, and the same call resumes the work.
-func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget int64) (result Result, err error) {
+func (p Plan) Stage(ctx context.Context, options datadir.Options, memoryBudget int64) (*Staged, error) {
 	progress, isInstalled, err := p.readProgress(options)
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
 	directory, err := datadir.Open(options)
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
 	r := &restorer{
 		shard: options.Shard,
 		Plan:  p, directory: directory, staging: datadir.Layout{FS: options.FS, Path: directory.StagingPath()},
 		progress: progress, memoryBudget: memoryBudget, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+	}
+	if !isInstalled {
+		if err := r.stageTarget(ctx); err != nil {
+			return nil, errors.Join(fmt.Errorf("restore data_directory=%s: %w", options.Path, err), directory.Close())
+		}
 	}
 	// The source may have had later epochs than its archive shows, and a token
 	// from them must not name a transaction of the restored history.
 	state := shard.DurableState{PromisedEpoch: p.highestEpoch.NextGeneration()}
 	// Only a controller activates a later version, because an operator may hold it.
 	state.FormatVersion = max(p.Generation.FormatVersion, shard.MinFormatVersion)
-	if !isInstalled {
-		if err := r.install(ctx, state); err != nil {
-			return Result{}, fmt.Errorf("restore data_directory=%s: %w", options.Path, err)
+	return &Staged{Result: *r.progress.Result, Channels: r.progress.Channels, directory: directory, state: state, isInstalled: isInstalled}, nil
+}
+
+// Install makes s the data of its node.
+func (s *Staged) Install() error {
+	if !s.isInstalled {
+		if err := s.directory.SaveState(s.state); err != nil {
+			return err
+		}
+		if err := s.directory.InstallStaging(false); err != nil {
+			return err
 		}
 	}
 	// Store recovery names its source by incarnation, so the node must have one
 	// before it first boots, and must then keep it (D2).
-	state.Incarnation, state.BootCounter = shard.RestoredPrefix+rand.Text(), 1
-	return *r.progress.Result, directory.SaveState(state)
+	s.state.Incarnation, s.state.BootCounter = shard.RestoredPrefix+rand.Text(), 1
+	return s.directory.SaveState(s.state)
 }
+
+// Close unlocks the data directory.
+func (s *Staged) Close() error { return s.directory.Close() }
 
 // restorer carries out a plan in one data directory.
 type restorer struct {
@@ -125,7 +145,7 @@ type restorer struct {
 	logger       *slog.Logger
 }
 
-func (r *restorer) install(ctx context.Context, state shard.DurableState) (err error) {
+func (r *restorer) stageTarget(ctx context.Context) (err error) {
 	// An earlier attempt has found the snapshots before its own to be damaged.
 	first := max(slices.IndexFunc(r.Snapshots, func(s Snapshot) bool { return s.ID == r.progress.SnapshotID }), 0)
 	for _, source := range slices.Concat(r.Snapshots[first:], r.Snapshots[:first]) {
@@ -145,10 +165,7 @@ func (r *restorer) install(ctx context.Context, state shard.DurableState) (err e
 		return err
 	}
 	r.progress.Result = &result
-	if err := errors.Join(r.saveProgress(), r.directory.SaveState(state)); err != nil {
-		return err
-	}
-	return r.directory.InstallStaging(false)
+	return r.saveProgress()
 }
 
 func (r *restorer) saveProgress() error {

@@ -89,7 +89,7 @@ func (a *Archiver) listExpiredSinceSnapshot(ctx context.Context) ([]string, erro
 	age := max(min(time.Since(newest.Time), catalog.storeTime.Sub(newest.storedAt), 2*a.options.SnapshotInterval), time.Since(a.observed.since))
 	// A later part may belong to an upload in progress.
 	maps.DeleteFunc(catalog.listedParts, func(_ string, object objectstore.Object) bool { return object.ModifiedAt.After(newest.storedAt) })
-	return repository.listExpiredObjects(catalog, a.options.Retention-age, a.options.SnapshotInterval), nil
+	return repository.listExpiredObjects(ctx, catalog, a.getRetentionPolicy(), age)
 }
 
 func (r Repository) readStoreClock(ctx context.Context) (time.Time, error) {
