@@ -162,7 +162,7 @@ func (x *exporter) checkOwners(ctx context.Context) error {
 	for slot, key := range listSlotKeys() {
 		commands[slot] = []string{"EXISTS", key}
 	}
-	for slot, reply := range x.cluster.ReadBatch(ctx, commands) {
+	for slot, reply := range x.readBatch(ctx, commands) {
 		if err := reply.Error(); err != nil {
 			return fmt.Errorf("confirm the owner of slot=%d: %w", slot, err)
 		}
@@ -194,6 +194,9 @@ func (x *exporter) readCut(ctx context.Context) error {
 			x.shards[owner] = &shardExport{exporter: x, index: owner, routingKey: key, changes: map[string]*balanceChange{}}
 		}
 	}
+	if err := x.waitForAgreement(ctx); err != nil {
+		return err
+	}
 	// Every feed starts before any scan does, so it has the credit of each debit that a scan leaves to the feeds.
 	for _, step := range []func(*shardExport, context.Context) error{(*shardExport).startFeed, (*shardExport).startScan} {
 		if err := x.forEachShard(ctx, step); err != nil {
@@ -204,6 +207,9 @@ func (x *exporter) readCut(ctx context.Context) error {
 		return err
 	}
 	if err := x.closeCut(ctx); err != nil {
+		return err
+	}
+	if err := x.forEachShard(ctx, (*shardExport).checkGeneration); err != nil {
 		return err
 	}
 	for index := range x.cluster.ShardCount() {
@@ -236,7 +242,7 @@ func (x *exporter) closeCut(ctx context.Context) error {
 			commands = append(commands, []string{"HGET", key, "gtid"})
 		}
 		clear(x.credits)
-		for index, reply := range x.cluster.ReadBatch(ctx, commands) {
+		for index, reply := range x.readBatch(ctx, commands) {
 			key := commands[index][1]
 			text, err := reply.ToString()
 			if errors.Is(err, client.ErrNotFound) {

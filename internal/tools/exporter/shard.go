@@ -15,6 +15,7 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/tools/ledgerfile"
@@ -24,6 +25,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// retryTimeout bounds the wait for a replica that answers, and for the outcome of a payment from before the export.
 	retryTimeout = time.Minute
+	// readBatchSize bounds the reads that one refusal wastes.
+	readBatchSize = 512
 	// cursorBits is the number of a cursor's high bits that measure the progress of a scan.
 	cursorBits = 20
 	// An export runs about 2^maxScanBits scans at once, and at least two for each shard.
@@ -35,6 +38,8 @@ type shardExport struct {
 	*exporter
 	index      int
 	routingKey string
+	// firstEpoch is that of the first committed token.
+	firstEpoch gtid.Epoch
 	// The scan writes the payments up to scanStart, and the feed the later ones.
 	scanStart client.Token
 	// position is how far the feed has been read. It must reach the sequence of required.
@@ -60,20 +65,37 @@ func (c *balanceChange) applyTo(account *ledgerfile.Account) bool {
 }
 
 func (s *shardExport) startFeed(ctx context.Context) (err error) {
-	s.position, err = s.cluster.GetCommittedToken(ctx, s.index)
+	s.position, err = s.readCommittedToken(ctx)
 	return err
 }
 
 func (s *shardExport) startScan(ctx context.Context) (err error) {
-	s.scanStart, err = s.cluster.GetCommittedToken(ctx, s.index)
+	s.scanStart, err = s.readCommittedToken(ctx)
 	return err
+}
+
+// readBatch is Client.ReadBatch. It repeats the commands that an overload or a rate limit refuses, until none has succeeded for retryTimeout.
+func (x *exporter) readBatch(ctx context.Context, commands [][]string) []client.Reply {
+	replies := make([]client.Reply, 0, len(commands))
+	for deadline := time.Now().Add(retryTimeout); len(replies) < len(commands); {
+		page := x.cluster.ReadBatch(ctx, commands[len(replies):min(len(replies)+readBatchSize, len(commands))])
+		refusedIndex := slices.IndexFunc(page, func(reply client.Reply) bool { return errors.Is(reply.Error(), client.ErrOverloaded) })
+		if refusedIndex != 0 {
+			deadline = time.Now().Add(retryTimeout)
+		}
+		if refusedIndex >= 0 && time.Now().Before(deadline) && wakeup.Sleep(ctx, retryInterval) {
+			page = page[:refusedIndex]
+		}
+		replies = append(replies, page...)
+	}
+	return replies
 }
 
 // readPage repeats the request while no replica answers it.
 func (s *shardExport) readPage(ctx context.Context, cursor string) client.Reply {
 	for deadline := time.Now().Add(retryTimeout); ; {
 		reply := s.cluster.ReadAfter(ctx, s.scanStart, "CASCADE.EXPORT", s.routingKey, cursor)
-		isTransient := reply.NonValkeyError() != nil || errors.Is(reply.Error(), client.ErrStale)
+		isTransient := reply.NonValkeyError() != nil || errors.Is(reply.Error(), client.ErrStale) || errors.Is(reply.Error(), client.ErrOverloaded)
 		if !isTransient || time.Now().After(deadline) || !wakeup.Sleep(ctx, retryInterval) {
 			return reply
 		}
@@ -176,7 +198,7 @@ func (s *shardExport) waitForOutcomes(ctx context.Context, pending []ledgerfile.
 		for index, payment := range pending {
 			commands[index] = []string{"HGET", payment.Key, "status"}
 		}
-		for index, reply := range s.cluster.ReadBatch(ctx, commands) {
+		for index, reply := range s.readBatch(ctx, commands) {
 			status, err := reply.ToString()
 			if err != nil && !errors.Is(err, client.ErrNotFound) {
 				return err
@@ -200,7 +222,7 @@ func (s *shardExport) followUntil(ctx context.Context, done <-chan struct{}) (er
 			isLast = true
 		case <-time.After(retryInterval):
 		}
-		if s.required, err = s.cluster.GetCommittedToken(ctx, s.index); err == nil {
+		if s.required, err = s.readCommittedToken(ctx); err == nil {
 			err = s.readRequired(ctx)
 		}
 	}
