@@ -17,14 +17,6 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
-// The interval between exchanges of clock readings doubles within these bounds after a start.
-// A voter that has not heard a majority yet asks at least every clockStartInterval.
-const (
-	minClockSyncInterval = 20 * time.Millisecond
-	clockStartInterval   = 100 * time.Millisecond
-	maxClockSyncInterval = 5 * time.Second
-)
-
 // loadShardClock resumes the saved steady clock. Without one, the wall clock alone
 // may not start it, since a clock that is ahead would age the stored records.
 func (h *Host) loadShardClock() *shardclock.Clock {
@@ -63,33 +55,25 @@ func (h *Host) startShardClock(engine *storage.Engine, isPrimary bool) {
 	}
 }
 
-// serveClock shows no steady clock until that has started.
 func (h *Host) serveClock(*http.Request) (shardclock.Reading, error) {
-	if !h.shardClock.IsStarted() {
-		return shardclock.Reading{Wall: h.shardClock.Read().Wall}, nil
-	}
-	return h.shardClock.Read(), nil
+	return h.shardClock.Share(), nil
 }
 
 // synchronizeShardClock compares a voter's clocks with the other voters'. Every node
 // saves its clocks for its next start, since a forced failover can make it a voter.
 func (h *Host) synchronizeShardClock(ctx context.Context) {
 	client := h.newMemberClient()
-	delays := wakeup.NewBackoff(minClockSyncInterval, maxClockSyncInterval)
-	for interval := delays.NextBackOff(); wakeup.Sleep(ctx, interval); {
+	for interval := shardclock.MinExchangeInterval; wakeup.Sleep(ctx, interval); {
 		own, isMember := h.getMembers()[h.NodeID]
 		if !isMember {
 			continue
 		}
-		interval = delays.NextBackOff()
 		isVoter := own.Role == shard.RoleVoter
 		if isVoter || !h.shardClock.IsStarted() {
-			h.applyClockReadings(h.queryClocks(ctx, h.listClockVoters(), client.ReadClock), isVoter)
+			h.exchangeClocks(ctx, h.listClockVoters(), client.ReadClock, isVoter)
 		}
-		if isVoter && h.shardClock.Now().Earliest.IsZero() && interval > clockStartInterval {
-			delays = wakeup.NewBackoff(clockStartInterval, maxClockSyncInterval)
-			interval = delays.NextBackOff()
-		} else if h.shardClock.IsStarted() {
+		interval = h.shardClock.ComputeExchangeInterval(interval, isVoter)
+		if h.shardClock.IsStarted() && (!isVoter || !h.shardClock.Now().Earliest.IsZero()) {
 			if err := h.directory.WriteMetadata(datadir.ClockFile, h.shardClock.Read()); err != nil {
 				h.Logger.Warn("cannot save the steady clock", "error", err)
 			}
@@ -97,20 +81,20 @@ func (h *Host) synchronizeShardClock(ctx context.Context) {
 	}
 }
 
-// queryClocks returns one reading for each of voters, which is zero for a silent one. A running clock that has not been
-// synchronized waits only for a majority, because a primary places no hold until then.
-func (h *Host) queryClocks(ctx context.Context, voters []topology.NodeSpec, readClock func(context.Context, string) (shardclock.Reading, error)) []shardclock.Reading {
+// exchangeClocks reads the clocks of the other voters, and gives them to this node's.
+func (h *Host) exchangeClocks(ctx context.Context, voters []topology.NodeSpec, readClock func(context.Context, string) (shardclock.Reading, error), isVoter bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isUrgent := h.shardClock.IsStarted() && h.shardClock.Now().Earliest.IsZero()
+	startedAt := time.Now()
 	var answerCount atomic.Int64
-	return queryMembers(ctx, voters, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
+	samples := queryMembers(ctx, voters, func(ctx context.Context, voter topology.NodeSpec) shardclock.Sample {
 		reading, _ := readClock(ctx, voter.AdminAddress)
-		if isUrgent && !reading.Steady.IsZero() && 2*(answerCount.Add(1)+1) > int64(len(voters)+1) {
+		if !reading.Steady.IsZero() && h.shardClock.MayEndExchange(int(answerCount.Add(1)), len(voters)) {
 			cancel()
 		}
-		return reading
+		return shardclock.Sample{Reading: reading, ReceivedAt: time.Now()}
 	})
+	h.shardClock.EndExchange(startedAt, samples, isVoter)
 }
 
 // listClockVoters returns the other voters, or until its fork those of the shard that this one follows. The inherited
@@ -123,28 +107,9 @@ func (h *Host) listClockVoters() []topology.NodeSpec {
 	return slices.DeleteFunc(members, func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
 }
 
-// applyClockReadings takes one reading, which may be zero, for each other voter.
-func (h *Host) applyClockReadings(readings []shardclock.Reading, isVoter bool) {
-	voterCount := len(readings) + 1
-	var wallTimes []time.Time
-	for _, reading := range readings {
-		if !reading.Wall.IsZero() {
-			wallTimes = append(wallTimes, reading.Wall)
-		}
-	}
-	h.shardClock.CompareWallClocks(wallTimes, voterCount)
-	readings = slices.DeleteFunc(readings, func(r shardclock.Reading) bool { return r.Steady.IsZero() })
-	if len(readings) > 0 {
-		h.shardClock.Start(slices.MinFunc(readings, func(a, b shardclock.Reading) int { return a.Steady.Compare(b.Steady) }).Steady)
-	}
-	if isVoter {
-		h.shardClock.Synchronize(readings, voterCount)
-	}
-}
-
 // awaitShardClock starts the steady clock of a primary that has found no other to follow.
 func (r *ReplicaRuntime) awaitShardClock(ctx context.Context) error {
-	for !r.host.shardClock.IsStarted() && wakeup.Sleep(ctx, minClockSyncInterval) {
+	for !r.host.shardClock.IsStarted() && wakeup.Sleep(ctx, shardclock.MinExchangeInterval) {
 		if r.executor.IsServing() {
 			r.host.startShardClock(r.engine, true)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/topology"
@@ -52,7 +53,8 @@ func TestEmptyVoterShowsNoSteadyClock(t *testing.T) {
 // advanceSteadyClock makes the wall clock of i slow by offset, as the other voters' readings would.
 func advanceSteadyClock(r *ReplicaRuntime, offset time.Duration) {
 	reading := shardclock.Reading{Wall: time.Now().Add(offset), Steady: time.Now().Add(offset)}
-	r.host.applyClockReadings([]shardclock.Reading{reading, reading}, true)
+	sample := shardclock.Sample{Reading: reading, ReceivedAt: time.Now()}
+	r.host.shardClock.EndExchange(time.Now(), []shardclock.Sample{sample, sample}, true)
 }
 
 func TestSlowWallClockSkipsNoYoungRecord(t *testing.T) {
@@ -106,10 +108,41 @@ func TestOnlyFirstClockExchangeSkipsSilentVoter(t *testing.T) {
 		}
 		for _, expected := range []time.Duration{delays["slow"], memberTimeout} {
 			startedAt := time.Now()
-			h.applyClockReadings(h.queryClocks(t.Context(), voters, readClock), true)
+			h.exchangeClocks(t.Context(), voters, readClock, true)
 			if duration, earliest := time.Since(startedAt), h.shardClock.Now().Earliest; duration != expected || earliest.IsZero() {
 				t.Errorf("the exchange took duration=%v and gave earliest=%v, expected %v and a time", duration, earliest, expected)
 			}
 		}
 	})
+}
+
+func TestSilentOrSlowVotersSetNoClockBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		delays      []time.Duration
+		expectedLag time.Duration
+	}{
+		"silent": {[]time.Duration{0, 0, 0, time.Hour}, 0},
+		"slow":   {[]time.Duration{time.Second, time.Second, time.Second, time.Second}, time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &Host{shardClock: shardclock.New(time.Now, time.Time{})}
+			var voters []topology.NodeSpec
+			for _, delay := range test.delays {
+				voters = append(voters, topology.NodeSpec{AdminAddress: delay.String()})
+			}
+			readClock := func(ctx context.Context, address string) (shardclock.Reading, error) {
+				delay, _ := time.ParseDuration(address)
+				if reading := (shardclock.Reading{Wall: time.Now(), Steady: time.Now()}); wakeup.Sleep(ctx, delay) {
+					return reading, nil
+				}
+				return shardclock.Reading{}, ctx.Err()
+			}
+			for range 2 {
+				h.exchangeClocks(t.Context(), voters, readClock, true)
+			}
+			if steadyLag, lag := time.Since(h.shardClock.Read().Steady), time.Since(h.shardClock.Now().Earliest); steadyLag != 0 || lag != test.expectedLag {
+				t.Errorf("case=%s has steady_lag=%v and earliest_lag=%v, expected 0 and %v", name, steadyLag, lag, test.expectedLag)
+			}
+		})
+	}
 }

@@ -21,6 +21,8 @@ type Features struct {
 	HasRegionRules bool
 	// HasSplits is true if every node keeps the ownership of slots in its configuration frames.
 	HasSplits bool
+	// HasMonotonicHolds is true if no primary raises the hold horizon to the time of the voters' clocks.
+	HasMonotonicHolds bool
 }
 
 // GetFeatures returns the features of a shard at version v.
@@ -29,5 +31,6 @@ func (v FormatVersion) GetFeatures() Features {
 	return Features{
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
 		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasAccounts: isVersion5, HasSplits: isVersion5,
+		HasMonotonicHolds: v >= FormatVersion6,
 	}
 }

@@ -43,6 +43,8 @@ type Progress struct {
 	// and of its prefix known to be committed. A frame proposed in an epoch is
 	// committed only if Commit passes it while LeaderEpoch is that epoch.
 	Last, Synced, Commit gtid.Sequence
+	// LastEpoch is the epoch of the frame that ends at Last.
+	LastEpoch gtid.Epoch
 	// Ownership is that of the log up to Last, and CommittedOwnership that up to Commit (H3).
 	// Each pointer changes only with its contents. A child shard's are nil until its log has the fork.
 	Ownership, CommittedOwnership *split.Ownership

@@ -32,6 +32,17 @@ type Interval struct {
 	Earliest, Latest time.Time
 	// agreed is Latest without this voter's own wall clock, and agreedSteady without any. Both are zero as long as Earliest is.
 	agreed, agreedSteady time.Time
+	// exchangedAt is the monotonic time at which the exchange began that Earliest comes from.
+	exchangedAt time.Time
+}
+
+// RequireExchangeSince returns i, without its Earliest unless that comes from an exchange which began at or after since.
+// A voter that was cut off keeps advancing its bounds, although the majority's steady clocks may have stopped meanwhile.
+func (i Interval) RequireExchangeSince(since time.Time) Interval {
+	if i.exchangedAt.Before(since) {
+		i.Earliest = time.Time{}
+	}
+	return i
 }
 
 // maxSteadyDrift is how far a steady clock can slew between two exchanges of readings.
@@ -56,6 +67,8 @@ type Clock struct {
 	own       Reading
 	// earliest and latest are the bounds that other voters' readings have given, or zero.
 	earliest, latest, latestSteady time.Time
+	// exchangedAt is that of Interval.
+	exchangedAt time.Time
 	// Until isStarted, the steady clock shows the wall clock plus startOffset, and supports no bound.
 	isStarted   bool
 	startOffset time.Duration
@@ -142,7 +155,7 @@ func (c *Clock) Now() Interval {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
-	interval := Interval{Earliest: c.earliest, Latest: c.getLatest()}
+	interval := Interval{Earliest: c.earliest, Latest: c.getLatest(), exchangedAt: c.exchangedAt}
 	if !c.earliest.IsZero() {
 		interval.agreed, interval.agreedSteady = chooseLater(c.latest, c.own.Steady), chooseLater(c.latestSteady, c.own.Steady)
 	}
@@ -156,6 +169,11 @@ func (c *Clock) getLatest() time.Time {
 // Synchronize takes fresh readings of the other voters that have answered, out of
 // voterCount with this one. Without a majority, or before Start, it changes nothing.
 func (c *Clock) Synchronize(others []Reading, voterCount int) {
+	c.synchronize(others, voterCount, time.Now(), 0)
+}
+
+// synchronize is Synchronize for readings that were requested after startedAt, and are behind by up to maxDelay.
+func (c *Clock) synchronize(others []Reading, voterCount int, startedAt time.Time, maxDelay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
@@ -170,8 +188,8 @@ func (c *Clock) Synchronize(others []Reading, voterCount int) {
 	minWall, maxWall := findMajorityRange(wallTimes, majority)
 	minSteady, maxSteady := findMajorityRange(steadyTimes, majority)
 	c.earliest, c.latest, c.latestSteady = chooseEarlier(minWall, minSteady), chooseLater(maxWall, maxSteady), maxSteady
-	// This corrects a voter that was down, or that started with a wrong clock.
-	c.own.Steady = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady)
+	// This corrects a voter that was down, or that started with a wrong clock. A slow answer sets no clock back.
+	c.own.Steady, c.exchangedAt = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady.Add(maxDelay)), startedAt
 }
 
 func (c *Clock) advance() {

@@ -17,6 +17,7 @@ func (r *Replica) publish() {
 		Primary:       r.leader.id,
 		PrimaryEpoch:  r.leader.epoch,
 		Last:          r.log.Last().Sequence,
+		LastEpoch:     r.log.Last().Epoch,
 		Synced:        r.log.Synced(),
 		Commit:        r.commit,
 		Verified:      r.verification.IsVerified(),

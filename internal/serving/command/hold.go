@@ -65,7 +65,7 @@ func checkHoldKey(key []byte) error {
 	return nil
 }
 
-// ErrClockUnsynchronized refuses a new hold. Its deadline would come from the primary's wall clock alone,
+// ErrClockUnsynchronized refuses a new hold before format version 6. Its deadline would come from the primary's wall clock alone,
 // which is ahead of the shard's time by the duration of any stop of the voters.
 var ErrClockUnsynchronized = errors.New("the primary has not read the clocks of a majority of the voters since it started, which HOLD needs; check that it reaches their admin ports")
 
@@ -120,8 +120,8 @@ func (e *execution) checkHoldRetention(operands *transferOperands) error {
 
 // reserveAmount adds the hold of call to its account, or returns the reason to decline it.
 func (e *execution) reserveAmount(call *Call) (status paymentStatus, deadlineMs int64, err error) {
-	if e.transaction.Clock().Earliest.IsZero() {
-		return 0, 0, ErrClockUnsynchronized
+	if err := e.checkHoldClock(); err != nil {
+		return 0, 0, err
 	}
 	operands := &call.transfer
 	payer, status, err := e.checkDebit(call)
@@ -131,18 +131,16 @@ func (e *execution) reserveAmount(call *Call) (status paymentStatus, deadlineMs 
 	case err != nil || status != paymentOK:
 		return status, 0, err
 	}
-	horizonMs, err := e.getHoldHorizon()
-	sweptCount, sweepErr := e.sweepHolds(operands.from, payer.account, func(count int) bool {
+	sweptCount, err := e.sweepHolds(operands.from, payer.account, func(count int) bool {
 		return count < maxSweptPerHold || !canHold(payer.account, operands.amount)
 	})
-	if err = cmp.Or(err, sweepErr); err != nil || !canHold(payer.account, operands.amount) {
+	if err != nil || !canHold(payer.account, operands.amount) {
 		if sweptCount > 0 {
 			e.putAccount(operands.from, payer.account)
 		}
 		return paymentInsufficient, 0, err
 	}
-	deadlineMs = max(e.transaction.Clock().ComputeDeadline(time.Duration(operands.timeoutMs)*time.Millisecond).UnixMilli(), horizonMs+LedgerClockInterval.Milliseconds()+operands.timeoutMs)
-	deadlineMs = (deadlineMs/holdBucketMs + 1) * holdBucketMs
+	deadlineMs = e.computeDeadline(operands.timeoutMs)
 	err = e.addToBucket(operands.from, payer.account, deadlineMs, operands.amount)
 	e.putAccount(operands.from, payer.account)
 	return paymentOK, deadlineMs, err

@@ -10,7 +10,9 @@ import (
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/command/commandtest"
 )
 
 func TestHoldsAgreeWithModel(t *testing.T) {
@@ -66,8 +68,20 @@ func TestHoldsAgreeWithModel(t *testing.T) {
 	}
 }
 
-func TestHoldStaysEndedIfClockGoesBack(t *testing.T) {
-	connection := newConnection()
+// runInBothFormats runs test with a hold horizon that follows the voters' clocks, and with a monotonic one.
+func runInBothFormats(t *testing.T, test func(*testing.T, *commandtest.Connection)) {
+	for _, version := range []shard.FormatVersion{shard.FormatVersion5, shard.FormatVersion6} {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			connection := newConnection()
+			connection.Store.Version = version
+			test(t, connection)
+		})
+	}
+}
+
+func TestHoldStaysEndedIfClockGoesBack(t *testing.T) { runInBothFormats(t, testClockGoesBack) }
+
+func testClockGoesBack(t *testing.T, connection *commandtest.Connection) {
 	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
 	expectReply(t, connection, "HOLD {a}h1 {a}x 10 TIMEOUT 1000", "*2 ok...")
 	advanceTime(t, connection.Store, 999*time.Millisecond)
@@ -80,8 +94,9 @@ func TestHoldStaysEndedIfClockGoesBack(t *testing.T) {
 	expectReply(t, connection, "HGET {a}h2 status", "held")
 }
 
-func TestHoldIgnoresWallClockOfPrimary(t *testing.T) {
-	connection := newConnection()
+func TestHoldIgnoresWallClockOfPrimary(t *testing.T) { runInBothFormats(t, testWallClockOfPrimary) }
+
+func testWallClockOfPrimary(t *testing.T, connection *commandtest.Connection) {
 	store := connection.Store
 	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
 	expectReply(t, connection, "HOLD {a}h {a}x 1 TIMEOUT 1000", "*2 ok...")
@@ -96,6 +111,7 @@ func TestHoldIgnoresWallClockOfPrimary(t *testing.T) {
 func TestUnsynchronizedPrimaryPlacesNoHold(t *testing.T) {
 	connection := newConnection()
 	store, synchronized := connection.Store, connection.Store.Now
+	store.Version = shard.FormatVersion5
 	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
 	expectReply(t, connection, "HOLD {a}old {a}x 1 TIMEOUT 1000", "*2 ok...")
 	store.Now.Earliest = time.Time{}
@@ -116,7 +132,10 @@ func TestUnsynchronizedPrimaryPlacesNoHold(t *testing.T) {
 
 // The shard that a split makes starts its steady clocks at the time of its last record.
 func TestHoldsAgeWhileSteadyClocksAreBehindHorizon(t *testing.T) {
-	connection := newConnection()
+	runInBothFormats(t, testSteadyClocksBehindHorizon)
+}
+
+func testSteadyClocksBehindHorizon(t *testing.T, connection *commandtest.Connection) {
 	store := connection.Store
 	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
 	expectReply(t, connection, "HOLD {a}inherited {a}x 1 TIMEOUT 1000", "*2 ok...")

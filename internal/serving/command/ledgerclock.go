@@ -3,6 +3,7 @@ package command
 import (
 	"time"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shardclock"
 )
 
@@ -10,7 +11,10 @@ import (
 // time alone, so each ends at one point of the history, on every replica, and one write ends any number of them.
 // A split leaves the element on both sides.
 //
-//	prefixLedgerClock -> hold horizon, closed time (varints)
+// The hold horizon gains only elapsed monotonic time, and a deadline is the horizon plus the timeout. No wall clock or steady clock
+// takes part, so none can end a hold early or late. Before format version 6 the horizon follows the voters' clocks instead.
+//
+//	prefixLedgerClock -> hold horizon, closed time (varints), and from format version 6 on the GTID of the write
 
 // LedgerClockInterval is how often a primary must call AdvanceLedgerClock. A shard with accounts commits a frame this often, even if it is idle.
 const LedgerClockInterval = 500 * time.Millisecond
@@ -22,7 +26,11 @@ type ledgerClock struct {
 	holdHorizonMs int64
 	// closedMs is a time up to which the statements are complete: every later line gets a later time.
 	closedMs int64
+	// writer is the transaction that has written a monotonic horizon, and zero for one that follows the voters' clocks.
+	writer gtid.GTID
 }
+
+func (c *ledgerClock) isMonotonic() bool { return c.writer.Sequence != 0 }
 
 // ledgerClockCache is the primary's copy.
 type ledgerClockCache struct {
@@ -36,7 +44,16 @@ func readLedgerClock(reader Reader) (clock ledgerClock, found bool, err error) {
 		return clock, false, err
 	}
 	input := decoder{remaining: encoded}
-	return ledgerClock{input.readVarint(), input.readVarint()}, true, input.err
+	if clock.holdHorizonMs, clock.closedMs = input.readVarint(), input.readVarint(); len(input.remaining) > 0 {
+		clock.writer = input.readGTID()
+	}
+	return clock, true, input.err
+}
+
+// ReadLedgerClockWriter returns the transaction that has last written a monotonic hold horizon, or zero.
+func ReadLedgerClockWriter(reader Reader) (gtid.GTID, error) {
+	clock, _, err := readLedgerClock(reader)
+	return clock.writer, err
 }
 
 // ReadClosedTime returns the Unix time in milliseconds up to which BALANCE AT answers, or 0 on a shard without accounts.
@@ -67,18 +84,58 @@ func (e *execution) getHoldHorizon() (timeMs int64, err error) {
 func (e *execution) startLedgerClock() error {
 	err := e.loadLedgerClock()
 	if err == nil && !e.primary.ledgerClock.isStored {
-		e.putLedgerClock()
+		e.putLedgerClock(0)
 	}
 	return err
 }
 
-func (e *execution) putLedgerClock() {
-	cache := &e.primary.ledgerClock
-	if earliest := e.transaction.Clock().Earliest; !earliest.IsZero() {
-		cache.holdHorizonMs = max(cache.holdHorizonMs, earliest.UnixMilli())
+// advanceHoldHorizon adds elapsed to the horizon. One of an earlier format version becomes monotonic once
+// it has caught up with the voters' clocks, because the deadlines of its live holds are on their scale.
+func (e *execution) advanceHoldHorizon(elapsed time.Duration) {
+	cache, clock := &e.primary.ledgerClock, e.transaction.Clock()
+	if cache.isMonotonic() {
+		cache.holdHorizonMs, cache.writer = cache.holdHorizonMs+elapsed.Milliseconds(), e.gtid
+		return
 	}
+	cache.holdHorizonMs = max(cache.holdHorizonMs, min(cache.holdHorizonMs+elapsed.Milliseconds(), clock.Latest.UnixMilli()))
+	if !clock.Earliest.IsZero() {
+		cache.holdHorizonMs = max(cache.holdHorizonMs, clock.Earliest.UnixMilli())
+	}
+	if e.transaction.FormatVersion().GetFeatures().HasMonotonicHolds && (!cache.isStored || !clock.Earliest.IsZero()) {
+		cache.writer = e.gtid
+	}
+}
+
+// checkHoldClock loads the clock, and fails unless computeDeadline has what it needs.
+func (e *execution) checkHoldClock() error {
+	if err := e.loadLedgerClock(); err != nil {
+		return err
+	}
+	if cache := &e.primary.ledgerClock; cache.isStored && !cache.isMonotonic() && e.transaction.Clock().Earliest.IsZero() {
+		return ErrClockUnsynchronized
+	}
+	return nil
+}
+
+// computeDeadline returns a value that the hold horizon reaches no sooner than timeoutMs from now.
+func (e *execution) computeDeadline(timeoutMs int64) int64 {
+	cache := &e.primary.ledgerClock
+	deadlineMs := cache.holdHorizonMs + LedgerClockInterval.Milliseconds() + timeoutMs
+	if !cache.isMonotonic() {
+		deadlineMs = max(deadlineMs, e.transaction.Clock().ComputeDeadline(time.Duration(timeoutMs)*time.Millisecond).UnixMilli())
+	}
+	return (deadlineMs/holdBucketMs + 1) * holdBucketMs
+}
+
+func (e *execution) putLedgerClock(elapsed time.Duration) {
+	cache := &e.primary.ledgerClock
+	e.advanceHoldHorizon(elapsed)
 	cache.closedMs, cache.isStored = e.getLineTime()-1, true
-	e.putElement(ledgerClockKey, appendVarints(e.writeBuffer[:0], cache.holdHorizonMs, cache.closedMs))
+	encoded := appendVarints(e.writeBuffer[:0], cache.holdHorizonMs, cache.closedMs)
+	if cache.isMonotonic() {
+		encoded = appendGTID(encoded, cache.writer)
+	}
+	e.putElement(ledgerClockKey, encoded)
 }
 
 // getLineTime returns the time of a new line. A closed time far ahead of the shard's clock came from a wrong one, and is given up.
@@ -95,15 +152,17 @@ func (i *Interpreter) MayHaveAccounts() bool {
 	return i.state.ledgerClock.isStored || !i.state.ledgerClock.isLoaded
 }
 
+// HasMonotonicHolds reports whether the last AdvanceLedgerClock has written a horizon that needs no clock of another voter.
+func (i *Interpreter) HasMonotonicHolds() bool { return i.state.ledgerClock.isMonotonic() }
+
 // AdvanceLedgerClock commits the present time in transaction, if the shard has accounts. An error is as for Execute.
-// elapsed is at most the monotonic time since the stored clock was written. Holds age by that much even while the
-// steady clocks are behind the horizon, as they are after a restart of all voters, a restore or a split.
+// elapsed is at most the monotonic time since the stored clock was written. Holds age by that much.
+// The Earliest of transaction must be zero unless it comes from an exchange of readings in the present epoch.
 func (i *Interpreter) AdvanceLedgerClock(transaction Transaction, elapsed time.Duration) error {
 	e := i.begin(transaction, nil)
 	err := e.loadLedgerClock()
-	if cache := &i.state.ledgerClock; err == nil && cache.isStored {
-		cache.holdHorizonMs = max(cache.holdHorizonMs, min(cache.holdHorizonMs+elapsed.Milliseconds(), transaction.Clock().Latest.UnixMilli()))
-		e.putLedgerClock()
+	if err == nil && i.state.ledgerClock.isStored {
+		e.putLedgerClock(elapsed)
 		err = e.sweepBusyAccounts()
 	}
 	if err != nil {

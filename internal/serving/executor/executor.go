@@ -162,6 +162,7 @@ type Executor struct {
 	servingEpoch, inheritedSequence atomic.Uint64
 	requestedHorizons               atomic.Pointer[horizonRequest]
 	isLedgerClockRequested          atomic.Bool
+	hasMonotonicHolds               atomic.Bool
 	checksumRequests                chan chan<- checksumResult
 	diskReadLimit                   *semaphore.Weighted
 	// stepStartedAt is the time since createdAt at which the current step began, or 0 between steps.

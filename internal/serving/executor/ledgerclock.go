@@ -28,23 +28,45 @@ func (p *pipeline) proposeLedgerClock() {
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
-	var elapsed time.Duration
-	if p.ledgerClockAt = p.now; !p.ledgerClockWrittenAt.IsZero() {
-		elapsed = p.now.Sub(p.ledgerClockWrittenAt)
-	}
 	p.transaction.beginWithoutRequest(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay)
-	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
-	// After a failed read, the next interval tries again.
+	p.transaction.clock, p.transaction.formatVersion = p.shardTime.RequireExchangeSince(p.epochStartedAt), p.progress.FormatVersion
+	elapsed := p.measureLedgerClockAge()
+	// After a failed read, the next interval tries again. Holds that are placed until then count from now, so elapsed is given up.
+	p.ledgerClockAt, p.ledgerClockWrittenAt = p.now, p.now
 	if err := p.interpreter.AdvanceLedgerClock(p.transaction, elapsed); err == nil && p.transaction.Size() > 0 {
 		p.ledgerClockWrittenAt = p.now.Add(-(elapsed % time.Millisecond))
+		p.hasMonotonicHolds.Store(p.interpreter.HasMonotonicHolds())
 		p.overlay.add(p.last+1, p.transaction.Pending())
 		p.transaction.clearOwnWrites()
 		p.sealSystemTransaction()
+	} else if err == nil {
+		p.ledgerClockWrittenAt = time.Time{} // The shard has no account yet.
 	}
 }
 
-// IsClockSynchronized reports whether the node has read the clocks of a majority of the voters since it started.
-func (e *Executor) IsClockSynchronized() bool { return !e.shardClock.Now().Earliest.IsZero() }
+// measureLedgerClockAge returns at most the time since the stored clock was written. If another
+// overlay has written it, as on an earlier primary, that is the time since its frame reached this process.
+func (p *pipeline) measureLedgerClockAge() time.Duration {
+	writtenAt := p.ledgerClockWrittenAt
+	if writtenAt.IsZero() {
+		writer, err := command.ReadLedgerClockWriter(p.transaction)
+		if err != nil || writer.Sequence == 0 {
+			return 0
+		}
+		p.monitor.mutex.Lock()
+		writtenAt = p.monitor.arrivals.findBuildBound(writer)
+		p.monitor.mutex.Unlock()
+	}
+	if writtenAt.IsZero() {
+		return 0
+	}
+	return max(p.now.Sub(writtenAt), 0)
+}
+
+// HasHoldClock reports whether a new hold would not get command.ErrClockUnsynchronized.
+func (e *Executor) HasHoldClock() bool {
+	return e.hasMonotonicHolds.Load() || !e.shardClock.Now().Earliest.IsZero()
+}
 
 // MayCloseSoon reports whether the statements in storage are not complete up to the Unix time timeMs, and that is at most maxLead in the future.
 func (e *Executor) MayCloseSoon(timeMs int64, maxLead time.Duration) bool {

@@ -37,6 +37,7 @@ type monitor struct {
 	// applied, and sample the next report that it has to reach.
 	appliedCurrentAt time.Time
 	sample           shard.Progress
+	arrivals         arrivalRing
 }
 
 type appliedWaiter struct {
@@ -51,6 +52,7 @@ func (e *Executor) Observe(progress shard.Progress) {
 	m.mutex.Lock()
 	previous := m.progress
 	m.progress = progress
+	m.arrivals.record(gtid.GTID{Epoch: progress.LastEpoch, Sequence: progress.Last})
 	e.ObserveOwnership(progress.CommittedOwnership)
 	if previous.LeaderEpoch != 0 && previous.LeaderEpoch != progress.LeaderEpoch {
 		m.finalProgress = previous
@@ -76,7 +78,7 @@ func (e *Executor) Observe(progress shard.Progress) {
 
 // selectActionableFields clears the fields whose changes need not wake the executor.
 func selectActionableFields(progress shard.Progress) shard.Progress {
-	progress.Last, progress.Synced, progress.CurrentAt = 0, 0, time.Time{}
+	progress.Last, progress.LastEpoch, progress.Synced, progress.CurrentAt = 0, 0, 0, time.Time{}
 	if progress.LeaderEpoch == 0 {
 		progress.Commit = 0
 	}

@@ -34,7 +34,8 @@ type pipeline struct {
 	now       time.Time
 	shardTime shardclock.Interval
 	// epoch is the epoch of the overlay and of all batches, or 0 on a replica.
-	epoch gtid.Epoch
+	epoch          gtid.Epoch
+	epochStartedAt time.Time
 	// proposed is the last sequence that the executor has proposed in epoch.
 	proposed gtid.Sequence
 	// controlFrames is the last run of consecutive control frames in epoch.
@@ -47,7 +48,7 @@ type pipeline struct {
 	// last is the sequence of the newest transaction in the overlay.
 	last         gtid.Sequence
 	recentWrites recentWrites
-	// ledgerClockAt is when this overlay has last tried to advance the ledger's clock, and ledgerClockWrittenAt when it has done so. Both start at zero.
+	// ledgerClockAt is when this overlay has last tried to advance the ledger's clock, and ledgerClockWrittenAt the time that the stored one stands for. Both start at zero.
 	ledgerClockAt, ledgerClockWrittenAt time.Time
 
 	queue      []*Group
@@ -147,7 +148,7 @@ func (p *pipeline) receive() {
 	if p.abandonEpoch(); p.epoch != 0 {
 		p.deposition.Store(&Deposition{At: p.now})
 	}
-	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
+	p.epoch, p.epochStartedAt, p.recentWrites = progress.LeaderEpoch, p.now, recentWrites{startedAt: p.now}
 }
 
 // release completes the sealed batches that progress, which is of their epoch,

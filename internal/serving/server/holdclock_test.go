@@ -4,11 +4,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 const holdRequest = "HOLD {a}h {a}x 1 TIMEOUT 1000"
 
+// connectWithAccount opens the account in format version 5, whose holds need the clocks of the voters.
 func (f *fixture) connectWithAccount() *client {
+	f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion5 })
 	c := f.connect()
 	c.send("ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10").expectAccepted()
 	return c
@@ -32,6 +36,15 @@ func TestHoldsWithoutClocksOfVotersDelayOtherRequestsOnlyOnce(t *testing.T) {
 		c.expectReplies("-UNCERTAIN cause=clock")
 		c.send(holdRequest, "INCR {a}count").expectReplies("-UNCERTAIN cause=clock", "1")
 		f.shardClock.Synchronize(nil, 1)
+		c.send(holdRequest).expectAccepted()
+	})
+}
+
+func TestMonotonicHoldsNeedNoClocksOfVoters(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connect()
+		c.send("ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10").expectAccepted()
+		time.Sleep(maxClockWait)
 		c.send(holdRequest).expectAccepted()
 	})
 }

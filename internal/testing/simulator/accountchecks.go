@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
@@ -119,8 +120,16 @@ func (l *ledger) awaitsReversal(credit transaction) bool {
 
 func (c *accountChecker) getClockSpread() time.Duration { return c.maxClockOffset - c.minClockOffset }
 
-// isSurelyActive reports whether the timeout of h cannot have passed when t was built. One wrong clock among three voters or more changes nothing.
+func (c *accountChecker) hasMonotonicHolds() bool {
+	return c.payers.holders.formatVersion >= shard.FormatVersion6
+}
+
+// isSurelyActive reports whether the timeout of h cannot have passed when t was built. No wrong clock
+// changes that, or before format version 6 no single one among three voters or more.
 func (c *accountChecker) isSurelyActive(h *holdHistory, t transaction) bool {
+	if c.hasMonotonicHolds() {
+		return t.frame.builtAt < h.sentAt+h.timeout
+	}
 	s, wrongCount, slack := c.shards[t.shardIndex], 0, c.getClockSpread()
 	for _, n := range s.nodes {
 		if c.payers.holders.wrongClocks[n] {
@@ -134,10 +143,9 @@ func (c *accountChecker) isSurelyActive(h *holdHistory, t transaction) bool {
 }
 
 // isSurelyOver reports whether h must count as timed out in t, whose request was first sent at sentAt.
+// Before format version 6, a stop of voters delays holds by its duration.
 func (c *accountChecker) isSurelyOver(h *holdHistory, sentAt time.Duration, t transaction) bool {
-	return sentAt > h.placement.frame.builtAt+h.timeout+maxHoldDelay+c.getClockSpread() && !slices.ContainsFunc(c.payers.holders.unsynchronizedAt[t.shardIndex], func(at time.Duration) bool {
-		return at <= t.frame.builtAt && at > t.frame.builtAt-time.Second
-	})
+	return c.hasMonotonicHolds() && sentAt > h.placement.frame.builtAt+h.timeout+maxHoldDelay+c.sumPauses(h, t)
 }
 
 // computeHeldRange returns the least and the most that a's holds reserve after t.

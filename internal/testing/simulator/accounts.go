@@ -18,8 +18,11 @@ type holders struct {
 	holds []*hold
 	// wrongClocks holds the nodes whose wall clock has been off by more than maxRightClockOffset.
 	wrongClocks map[*node]bool
-	// unsynchronizedAt lists for each shard when a primary has built a frame before the simulator had given it the clocks of a majority.
-	unsynchronizedAt map[int][]time.Duration
+	// formatVersion is the one at which the shards start.
+	formatVersion shard.FormatVersion
+	// receivedAt has the time at which a process has appended each frame that commits the shard's time.
+	receivedAt map[frameReceipt]time.Duration
+	pauses     []holdPause
 }
 
 const maxRightClockOffset = 5 * time.Millisecond
@@ -36,19 +39,33 @@ type hold struct {
 
 // RunAccounts is RunCluster, RunLosses or RunSplitPayments with accounts in place of plain balances.
 func RunAccounts(seed uint64, trace io.Writer) (Statistics, error) {
-	c := newCluster(newEnvironment(newRandom(seed), trace))
-	c.payers.holders = &holders{wrongClocks: map[*node]bool{}, unsynchronizedAt: map[int][]time.Duration{}}
+	c := newAccountCluster(seed, trace, shard.MaxFormatVersion)
 	switch seed % 4 {
 	case 0:
 		return c.runLosses()
 	case 1:
 		return c.runSplitPayments()
 	}
+	return c.runAccountFaults()
+}
+
+// RunAccountUpgrades is RunCluster with accounts, on shards that activate format version 6 during the faults.
+func RunAccountUpgrades(seed uint64, trace io.Writer) (Statistics, error) {
+	return newAccountCluster(seed, trace, shard.FormatVersion5).runAccountFaults()
+}
+
+func newAccountCluster(seed uint64, trace io.Writer, version shard.FormatVersion) *cluster {
+	c := newCluster(newEnvironment(newRandom(seed), trace))
+	c.payers.holders = &holders{wrongClocks: map[*node]bool{}, formatVersion: version, receivedAt: map[frameReceipt]time.Duration{}}
+	return c
+}
+
+func (c *cluster) runAccountFaults() (Statistics, error) {
 	c.payers.retention = drawMilliseconds(c.random, 0, 0, 0, 0, 1000, 5000)
 	return c.runShards(2, func(config config) func() {
-		config.formatVersion = shard.MaxFormatVersion
+		config.formatVersion = c.payers.holders.formatVersion
 		s := c.addShard(config)
-		if c.drawChance(0.7) { // The times of holds are checked closely only while few clocks are wrong.
+		if c.drawChance(0.7) { // Before format version 6, the times of holds are checked closely only while few clocks are wrong.
 			for _, n := range s.nodes {
 				n.clockOffset = 0
 			}
@@ -119,11 +136,4 @@ func (p *payers) drawHold(tag string) *hold {
 		return nil
 	}
 	return drawElement(p.random, holds[max(len(holds)-candidateCount, 0):]...)
-}
-
-// recordClockState precedes each frame that s builds.
-func (s *server) recordClockState() {
-	if h := s.clusterShard.cluster.payers.holders; h != nil && !s.hasComparedClocks {
-		h.unsynchronizedAt[s.clusterShard.shardIndex] = append(h.unsynchronizedAt[s.clusterShard.shardIndex], s.now)
-	}
 }

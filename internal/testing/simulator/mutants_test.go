@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -146,7 +145,15 @@ func runTests(t *testing.T, binary, directory string, arguments ...string) strin
 }
 
 func TestMutants(t *testing.T) {
-	for _, m := range slices.Concat(readMutants(t, "testdata/mutants.txt"), readMutants(t, "testdata/cluster-mutants.txt"), readMutants(t, "testdata/split-mutants.txt")) {
+	paths, err := filepath.Glob("testdata/*mutants.txt")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("find the lists of mutants: paths=%q error=%v", paths, err)
+	}
+	var mutants []*mutant
+	for _, path := range paths {
+		mutants = append(mutants, readMutants(t, path)...)
+	}
+	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			switch failure := m.findFailure(t); {

@@ -52,6 +52,9 @@ type node struct {
 	// viewFilter is the whole of that view, under a controller.
 	viewFilter lineage.ViewFilter
 
+	// savedSteadyTime stands for the clock's file.
+	savedSteadyTime time.Time
+
 	// hostMarks is in the machine's memory (D11).
 	hostMarks shard.Marks
 

@@ -24,8 +24,7 @@ var errLowSpace = errors.New("the disk is nearly full")
 
 const (
 	// maxWakeLatency is the longest that a signalled goroutine takes to run.
-	maxWakeLatency    = 300 * time.Microsecond
-	clockSyncInterval = time.Second
+	maxWakeLatency = 300 * time.Microsecond
 	// failurePrefix starts the reply that stands for an executor.Failure.
 	failurePrefix = "-FAILURE "
 )
@@ -61,7 +60,8 @@ func newClusterShard(c *cluster, shardIndex int) *clusterShard {
 
 // recordFrame takes a frame that p is about to append. It omits a forged one, which therefore has no writes.
 func (p *process) recordFrame(f frame.Frame) {
-	if _, exists := p.clusterShard.frames[f.Position()]; exists || p.checker.isForged[f.Position()] {
+	_, exists := p.clusterShard.frames[f.Position()]
+	if p.recordLedgerClock(f, !exists); exists || p.checker.isForged[f.Position()] {
 		return
 	}
 	p.clusterShard.frames[f.Position()] = builtFrame{f, p.now}
@@ -83,15 +83,13 @@ type server struct {
 	term *term
 
 	isStepDue, isApplyDue bool
-	// hasComparedClocks is true once this process has got the readings of a majority of the voters.
-	hasComparedClocks bool
 	// timerDeadline is when the timer that is set calls for a step, or 0.
 	timerDeadline time.Duration
 }
 
 // startServer precedes the replica, whose first publication goes to the executor.
 func (p *process) startServer() {
-	p.shardClock = shardclock.New(p.getWallTime, time.Time{})
+	p.shardClock = shardclock.New(p.getWallTime, p.savedSteadyTime)
 	p.clusterShard.cluster.recordClockOffset(p.node)
 	s := &server{process: p, budget: memorybudget.NewBudget(1 << 30)}
 	s.engine = engine{p.findDatabase(p.storage.applied.Position()), p.storage.applied}
@@ -101,7 +99,7 @@ func (p *process) startServer() {
 		GetSlots: s.getSlots, GetPublishedEpoch: s.getPublishedEpoch, OnEntries: s.handleEntries, CheckSpace: s.checkSpace,
 	})
 	p.server, s.stepper = s, s.executor.NewStepper()
-	s.schedule(s.drawDuration(0, clockSyncInterval), s.synchronizeClock)
+	s.schedule(s.drawDuration(0, maxFirstExchangeDelay), func() { s.exchangeClocks(shardclock.MinExchangeInterval) })
 }
 
 func (s *server) checkSpace() error {
@@ -109,26 +107,6 @@ func (s *server) checkSpace() error {
 		return s.clusterShard.spaceError
 	}
 	return nil
-}
-
-// synchronizeClock compares a voter's clocks with those of the voters that it reaches.
-func (s *server) synchronizeClock() {
-	s.schedule(clockSyncInterval, s.synchronizeClock)
-	var readings []shardclock.Reading
-	voterCount := 1
-	for _, peer := range s.savedPlan.Peers {
-		if peer.Role != shard.RoleVoter || peer.ID == s.id {
-			continue
-		}
-		voterCount++
-		if other := s.findNode(peer.ID).getRunningProcess(); other != nil && !other.isPaused() && s.network.isConnected(s.index, other.index) {
-			readings = append(readings, other.shardClock.Read())
-		}
-	}
-	if s.progress.IsVoter {
-		s.shardClock.Synchronize(readings, voterCount)
-		s.hasComparedClocks = s.hasComparedClocks || 2*(len(readings)+1) > voterCount
-	}
 }
 
 // wakeGoroutines follows each step of the process, and schedules the work that it has signalled.
@@ -244,7 +222,6 @@ func (s *server) proposeFrame(header frame.Header, first gtid.Sequence, payload 
 	if last.Sequence+1 != first || last.Epoch != header.Epoch {
 		return shard.ErrNotPrimary
 	}
-	s.recordClockState()
 	header.Time = s.shardClock.ReadHybrid()
 	return s.replica.Propose(frame.Build(last, header, payload))
 }

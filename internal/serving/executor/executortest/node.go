@@ -105,7 +105,7 @@ func (n *Node) startEpoch(epoch gtid.Epoch, primary string) {
 	n.unapplied = append(n.unapplied, logFrame{last: gtid.GTID{Epoch: epoch, Sequence: last}})
 	n.progress = shard.Progress{
 		FormatVersion: shard.MaxFormatVersion,
-		Primary:       primary, PrimaryEpoch: epoch, Last: last, Commit: last, Readable: true, CurrentAt: time.Now()}
+		Primary:       primary, PrimaryEpoch: epoch, Last: last, LastEpoch: epoch, Commit: last, Readable: true, CurrentAt: time.Now()}
 }
 
 // Depose fences the node before any successor is published.
