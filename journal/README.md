@@ -67,6 +67,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [A write carries its identity and its conditions](write-contract.md)
 - [Payments between shards: one channel for each pair of shards](channels.md)
 - [Payments across a split](payments-across-splits.md)
+- [Only the debit may be refused](step-budget.md)
 - [Reconciling payments between shards](reconcile.md)
 - [Holds that end by a committed time](holds.md)
 - [A hold horizon that gains only elapsed time](monotonic-hold-horizon.md)

@@ -105,6 +105,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"destination": strconv.Itoa(outbound.Destination)}
 		emit(prometheus.GaugeValue, "channel_backlog", "Entries that the destination shard has yet to decide.", float64(outbound.BacklogCount), labels)
 		emit(prometheus.GaugeValue, "channel_delay_seconds", "For how long it has decided none of them.", float64(outbound.DelayMs)/1000, labels)
+		emit(prometheus.GaugeValue, "channel_settlement_delay_seconds", "For how long decided entries have waited without any being settled.", float64(outbound.SettlementDelayMs)/1000, labels)
 		if labels["reason"] = string(outbound.Stop); outbound.Stop != "" {
 			emit(prometheus.GaugeValue, "channel_stopped", "1 if the channel takes no payment.", 1, labels)
 		}

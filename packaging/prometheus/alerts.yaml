@@ -76,6 +76,12 @@ groups:
         annotations:
           summary: "Shard {{ $labels.destination }} has decided no payment from another shard for over a minute."
 
+      - alert: CascadePaymentsUnsettled
+        expr: max by (instance) (cascade_node_channel_settlement_delay_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has applied no outcome of a channel's payments for over a minute. Its log has the cause."
+
       - alert: CascadeAmountsBlocked
         expr: cascade_node_blocked_amounts > 0
         for: 1m

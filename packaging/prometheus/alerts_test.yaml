@@ -160,6 +160,7 @@ tests:
       - {series: 'cascade_node_channel_stopped{instance="db1:9000", destination="4", reason="lost_debits"}', values: 1x10}
       - {series: 'cascade_node_channel_stopped{instance="db1:9000", destination="5", reason="unconfirmed"}', values: 1x10}
       - {series: 'cascade_node_blocked_amounts{instance="db1:9000"}', values: 2x10}
+      - {series: 'cascade_node_channel_settlement_delay_seconds{instance="db1:9000", destination="6"}', values: 0+30x10}
     promql_expr_test:
       - expr: count by (alertname, destination, reason) (ALERTS{alertstate="firing", alertname=~".*(Channel|Payments|Amounts).*"})
         eval_time: 4m
@@ -167,3 +168,4 @@ tests:
           - {labels: '{alertname="CascadePaymentsWaiting", destination="2"}', value: 1}
           - {labels: '{alertname="CascadeChannelStopped", reason="lost_debits"}', value: 1}
           - {labels: '{alertname="CascadeAmountsBlocked"}', value: 1}
+          - {labels: '{alertname="CascadePaymentsUnsettled"}', value: 1}

@@ -57,7 +57,9 @@ type Receipt struct {
 	IsFenced bool
 	// AwaitsSource says that the destination has StopImposedSplit, which only a delivery of this channel can end.
 	AwaitsSource bool `cbor:",omitempty"`
-	Applied      Position
+	// IsDiskFull says that the destination refuses its clients' new data, so the source must debit no further payment to it.
+	IsDiskFull bool `cbor:",omitempty"`
+	Applied    Position
 	// Rejected lists the rejections after Header.Settled. RejectionHash is Inbound.Rejections.
 	Rejected      Rejections
 	RejectionHash uint64

@@ -55,20 +55,20 @@ type FinishedGroup struct {
 // ErrChannelsUnsupported is the ChannelResult.Err of a shard below format version 5.
 var ErrChannelsUnsupported = errors.New("payments between shards need format_version=5")
 
-const (
-	// flagsAddingData marks a call that a full disk refuses, and flagsAlwaysAccepted one that it never does.
-	flagsAddingData     = commandspec.FlagWrite | commandspec.FlagPayment
-	flagsAlwaysAccepted = flagsAddingData | commandspec.FlagRemoves | commandspec.FlagSession
-)
+// flagsAlwaysAccepted marks a call that no full disk refuses.
+const flagsAlwaysAccepted = commandspec.FlagWrite | commandspec.FlagPayment | commandspec.FlagRemoves | commandspec.FlagSession
 
 func newChannelCall(name string, flags commandspec.Flags, run func(e *execution, result *ChannelResult) error) *Call {
 	spec := &definition{Spec: commandspec.Spec{Name: name, Flags: flags}}
 	spec.run = func(e *execution, call *Call) error {
-		if *call.channelResult = (ChannelResult{}); call.IsWrite() && !e.transaction.FormatVersion().GetFeatures().HasChannels {
+		if *call.channelResult = (ChannelResult{}); !call.IsWrite() {
+			return run(e, call.channelResult)
+		}
+		if !e.transaction.FormatVersion().GetFeatures().HasChannels {
 			call.channelResult.Err = ErrChannelsUnsupported
 			return nil
 		}
-		return run(e, call.channelResult)
+		return e.runMetered(run, call.channelResult)
 	}
 	call := &Call{spec: spec, flags: flags, slot: NoSlot, channelResult: new(ChannelResult)}
 	call.AppendArgument([]byte(name))
@@ -125,11 +125,16 @@ func NewLoadCall(id channel.ID, after uint64, maxSize int) *Call {
 	})
 }
 
-// NewRetryCall returns a call that applies the blocked amounts that now fit, and sends the groups, displaced entries and takeovers whose channels have opened.
-func NewRetryCall() *Call {
-	call := newChannelCall("cascade.retry", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
-		return cmp.Or(e.retryBlocked(), e.takeOverEntries(result), e.retryDisplaced(result), e.retryReleases(result))
-	})
+// RetryKindCount is the number of kinds of held work. Each has a transaction of its own, so that none delays or undoes another.
+const RetryKindCount = 4
+
+// NewRetryCall returns the call for a kind below RetryKindCount. Together they apply the blocked amounts that
+// now fit, and send the takeovers, displaced entries and groups whose channels have opened.
+func NewRetryCall(kind int) *Call {
+	handlers := [RetryKindCount]func(*execution, *ChannelResult) error{
+		(*execution).retryBlocked, (*execution).takeOverEntries, (*execution).retryDisplaced, (*execution).retryReleases,
+	}
+	call := newChannelCall("cascade.retry", flagsAlwaysAccepted, handlers[kind])
 	call.mayWriteAnyKey = true
 	return call
 }

@@ -15,13 +15,12 @@ import (
 //
 //	rejection: prefixRejection, channel, number (8 bytes) -> reason (1 byte)
 
-// NewDeliveryCall returns the call that applies delivery on its destination. It keeps delivery.Entries.
+// errUndecided leaves an entry, and all after it, for a later delivery.
+var errUndecided = errors.New("the delivery has spent its budget, or the disk is exhausted")
+
+// NewDeliveryCall returns the call that applies delivery on its destination, or as much of it as the budget and the disk allow. It keeps delivery.Entries.
 func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
-	flags := flagsAddingData
-	if len(delivery.Entries) == 0 {
-		flags = flagsAlwaysAccepted
-	}
-	call := newChannelCall("cascade.deliver", flags, func(e *execution, result *ChannelResult) error {
+	call := newChannelCall("cascade.deliver", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
 		if result.Err = e.primary.GetPublishedEpoch.CheckPeer(e.primary.Shard, e.gtid.Epoch, delivery.Source, delivery.SourceEpoch); result.Err != nil {
 			return nil
 		}
@@ -40,7 +39,11 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		}
 		// A delivery that was meant for a lost history of this shard may have been decided there, and settled.
 		if !isFenced && delivery.DestinationEpoch <= e.gtid.Epoch && !e.getHistory().HasRecoveryAfter(delivery.DestinationEpoch) {
+			isExhausted := e.primary.isDiskExhausted()
 			decide := func(number uint64, entry *channel.Entry) (channel.Reason, error) {
+				if isExhausted || !e.startStep() {
+					return 0, errUndecided
+				}
 				return e.decideEntry(&head, number, entry, delivery.CededSlots)
 			}
 			if err := e.applyEntries(&head, channel.Batch{Previous: delivery.Previous, Entries: delivery.Entries}, decide); err != nil {
@@ -100,7 +103,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, dec
 			break // Its absence here would say nothing about the account.
 		}
 		rejection := channel.Rejection{Number: head.Applied.Number + 1}
-		if rejection.Reason, err = decide(rejection.Number, entry); errors.Is(err, errAwaitsRepair) {
+		if rejection.Reason, err = decide(rejection.Number, entry); errors.Is(err, errAwaitsRepair) || errors.Is(err, errUndecided) {
 			break
 		} else if err != nil {
 			return err
@@ -166,7 +169,7 @@ func (e *execution) forceCredit(head *channel.Inbound, number uint64, entry *cha
 }
 
 func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (receipt channel.Receipt, err error) {
-	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections}
+	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, IsDiskFull: e.primary.checkSpace() != nil}
 	if head.LastRejection > header.Settled {
 		receipt.Rejected, err = readRejections(e.reader, head.ID, header.Settled, head.LastRejection)
 	}

@@ -68,16 +68,16 @@ func (e *execution) displaceEntries(end *outboundEnd, kept uint64) error {
 	var chunks []chunkIndex
 	err := listChunks(e.reader, end.ID, kept, true, func(index chunkIndex) bool {
 		chunks = append(chunks, index)
-		return end.Sent.Size-index.end.Size < maxSettledSize
+		return end.Sent.Size-index.end.Size < uint64(e.primary.getStepBudget())
 	})
 	end.DisplacementCount++
-	for index := 0; index < len(chunks) && err == nil && e.reservedSize < maxSettledSize; index++ {
+	for index := 0; index < len(chunks) && err == nil && e.startStep(); index++ {
 		var batch channel.Batch
 		if batch, end.Journal, err = readJournalBatch(e.reader, reservedOutbound, end.ID, chunks[index].end.Number, chunks[index].timeMs); err != nil {
 			return err
 		}
 		e.transaction.DeleteElement(appendNumberedKey(nil, prefixChunk, end.ID, chunks[index].end.Number))
-		end.Sent, e.reservedSize = batch.Previous, e.reservedSize+len(batch.Entries)
+		end.Sent = batch.Previous
 		route := paymentRoute{end.ID, batch.Previous.Number}
 		for entry := range batch.Entries.List() {
 			if route.number++; route.number <= kept {
@@ -156,14 +156,13 @@ func (e *execution) adoptDebit(route paymentRoute, entry *channel.Entry) (isAdop
 
 // retryDisplaced appends the displaced entries of open channels again.
 func (e *execution) retryDisplaced(result *ChannelResult) error {
-	keys, values, err := e.listNextElements(prefixDisplaced, &e.primary.displacedCursor)
-	for index := 0; index < len(keys) && err == nil && e.reservedSize < maxSettledSize; index++ {
-		var displaced displacedEntry
-		if displaced, err = decodeDisplaced(keys[index], values[index]); err == nil {
-			err = e.resendDisplaced(displaced, result)
+	return e.retryElements(prefixDisplaced, &e.primary.displacedCursor, result, func(key, value []byte) error {
+		displaced, err := decodeDisplaced(key, value)
+		if err != nil {
+			return err
 		}
-	}
-	return err
+		return e.resendDisplaced(displaced, result)
+	})
 }
 
 func (e *execution) resendDisplaced(displaced displacedEntry, result *ChannelResult) error {

@@ -38,9 +38,10 @@ type execution struct {
 	lastBlocked paymentRoute
 	// skippedSlots has those of the payees whose balances a replay has left to another shard.
 	skippedSlots []int
+	meter        stepMeter
 	// collector is set while an ATOMIC debits legs that it credits later.
-	collector                 *legCollector
-	entryBlock, journalBuffer []byte
+	collector     *legCollector
+	journalBuffer []byte
 
 	// payer and payee are the accounts of the running payment, and capturedHold its hold.
 	payer, payee            account

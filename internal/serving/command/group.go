@@ -21,7 +21,7 @@ import (
 //	          awaited promises and awaited credits (source, destination, number, hash of payment_key), credit tokens (slot, shard, GTID)
 //	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
 //	age:      prefixGroupAge, sequence of the debits (8 bytes), group (8 bytes) -> nothing; it holds back expiry
-//	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel delays the refund or release
+//	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel or an exhausted disk delays the refund or release
 
 type groupProgress struct {
 	isReleased        bool
@@ -144,7 +144,7 @@ func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
 		if leg.Decode(bytes.Clone(value)) == 0 {
 			decodeErr = errMalformedRecord
 		}
-		legs, e.reservedSize = append(legs, leg), e.reservedSize+len(value)
+		legs = append(legs, leg)
 		return decodeErr == nil
 	})
 	return legs, cmp.Or(err, decodeErr)
@@ -230,6 +230,7 @@ func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Ou
 
 // advanceGroup stores progress, after it has refunded or released the legs if it has every answer. It does nothing
 // while the channel of a leg is stopped: a forced failover may have lost a release, of which that destination has the proof.
+// A release also waits while the disk is exhausted.
 func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
 	if len(progress.promises) == 0 && !progress.isReleased {
 		legs, err := e.listLegs(group)
@@ -245,11 +246,17 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 				}
 			}
 		}
-		if err == nil && progress.refusal.status != paymentOK {
-			return false, e.refundGroup(group, legs, progress, result)
-		}
 		if err != nil {
 			return false, err
+		}
+		if progress.refusal.status == paymentOK && len(progress.restoredLegs) == 0 && e.isReleaseOversized(legs, heads) {
+			progress.refusal = legRefusal{legs[0].getIndex(), paymentAborted}
+		}
+		if progress.refusal.status != paymentOK {
+			return false, e.refundGroup(group, legs, progress, result)
+		}
+		if e.primary.isDiskExhausted() {
+			return true, nil
 		}
 		if err := e.releaseLegs(group, legs, heads, &progress); err != nil {
 			return false, err
@@ -267,6 +274,18 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 	return false, nil
 }
 
+// isReleaseOversized reports whether the release of legs may exceed a frame. Only release 0.5.0 has accepted such a group. heads is as for releaseLegs.
+func (e *execution) isReleaseOversized(legs []heldLeg, heads []*outboundEnd) bool {
+	size, remoteCount := 0, 0
+	for index, leg := range legs {
+		leg.Group = 0 // As in legCollector.size.
+		if size += len(leg.Append(e.writeBuffer[:0])); heads[index] != nil {
+			remoteCount++
+		}
+	}
+	return size*remoteCount > e.primary.getMaxLegsSize()*MaxCrossSlotLegCount
+}
+
 // releaseLegs takes the channel of each leg, or nil for one in this shard.
 func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundEnd, progress *groupProgress) (err error) {
 	var encodedLegs channel.Entries
@@ -278,7 +297,7 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 	}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		if leg := &legs[index].Entry; heads[index] != nil {
-			leg.Legs, e.reservedSize = encodedLegs, e.reservedSize+len(encodedLegs)
+			leg.Legs = encodedLegs
 			progress.credits = append(progress.credits, newAwaitedEntry(e.appendEntry(heads[index], leg), leg))
 		} else {
 			progress.setCreditToken(leg, gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
@@ -290,20 +309,19 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 }
 
 func (e *execution) retryReleases(result *ChannelResult) error {
-	keys, _, err := e.listNextElements(prefixWaitingGroup, &e.primary.waitingCursor)
-	for index := 0; index < len(keys) && err == nil && e.reservedSize < maxSettledSize; index++ {
-		group := binary.BigEndian.Uint64(keys[index][1:])
-		progress, found, readErr := e.readGroup(group)
-		if err = readErr; err == nil && found && !progress.isReleased {
+	return e.retryElements(prefixWaitingGroup, &e.primary.waitingCursor, result, func(key, _ []byte) error {
+		group := binary.BigEndian.Uint64(key[1:])
+		progress, found, err := e.readGroup(group)
+		if err == nil && found && !progress.isReleased {
 			var isWaiting bool
 			if isWaiting, err = e.advanceGroup(group, progress, result); isWaiting {
-				continue
+				return err
 			}
 		}
 		e.hasWritten = true
-		e.transaction.DeleteElement(keys[index])
-	}
-	return err
+		e.transaction.DeleteElement(key)
+		return err
+	})
 }
 
 // takeHeldLeg restores the release of entry, at route, if its debit has survived in a group.

@@ -57,8 +57,10 @@ func (e *execution) forceAmount(entry *channel.Entry, side postingSide) error {
 
 // forcePayment is forceAmount for the payment at route, which is pending until then.
 func (e *execution) forcePayment(route paymentRoute, entry *channel.Entry, side postingSide) error {
-	if isPosted, err := e.tryPostAmount(entry, side); isPosted || err != nil {
-		return err
+	if e.mayReadBalance() {
+		if isPosted, err := e.tryPostAmount(entry, side); isPosted || err != nil {
+			return err
+		}
 	}
 	_, _, amount := side.resolve(entry)
 	held, err := e.addHeld(channel.Held{HeldTotal: uint64(amount), BlockedCount: 1})
@@ -124,23 +126,38 @@ const maxRetriedCount = 64
 func (e *execution) listNextElements(prefix byte, cursor *[]byte) (keys, values [][]byte, err error) {
 	lower := append([]byte{prefix}, *cursor...)
 	*cursor = nil
+	size := 0
 	err = e.reader.IterateElements(lower, []byte{prefix + 1}, false, func(key, value []byte) bool {
-		if len(keys) == maxRetriedCount {
+		if len(keys) == maxRetriedCount || size >= e.primary.getStepBudget() {
 			*cursor = slices.Clone(key[1:])
 			return false
 		}
-		keys, values = append(keys, slices.Clone(key)), append(values, slices.Clone(value))
+		keys, values, size = append(keys, slices.Clone(key)), append(values, slices.Clone(value)), size+len(value)
 		return true
 	})
 	return keys, values, err
 }
 
-func (e *execution) retryBlocked() error {
-	keys, values, err := e.listNextElements(prefixBlocked, &e.primary.blockedCursor)
+// retryElements makes a step of each of the next elements with prefix. retry writes only if it finishes
+// its element. A call that has finished some asks for a repetition, unless it has reached the last one.
+func (e *execution) retryElements(prefix byte, cursor *[]byte, result *ChannelResult, retry func(key, value []byte) error) error {
+	keys, values, err := e.listNextElements(prefix, cursor)
 	for index := 0; index < len(keys) && err == nil; index++ {
-		blocked, decodeErr := decodeBlocked(values[index])
-		if decodeErr != nil {
-			return decodeErr
+		if !e.startStep() {
+			*cursor = keys[index][1:]
+			break
+		}
+		err = retry(keys[index], values[index])
+	}
+	result.NeedsMoreSteps = result.NeedsMoreSteps || e.hasWritten && *cursor != nil
+	return err
+}
+
+func (e *execution) retryBlocked(result *ChannelResult) error {
+	return e.retryElements(prefixBlocked, &e.primary.blockedCursor, result, func(key, value []byte) error {
+		blocked, err := decodeBlocked(value)
+		if err != nil {
+			return err
 		}
 		account, _, amount := blocked.side.resolve(&blocked.entry)
 		isDone := e.primary.isForeign(account) // Both sides of an imposed fork can have it.
@@ -150,10 +167,10 @@ func (e *execution) retryBlocked() error {
 			isDone, err = e.tryPostAmount(&blocked.entry, blocked.side)
 		}
 		if isDone {
-			e.transaction.DeleteElement(keys[index])
+			e.transaction.DeleteElement(key)
 			_, heldErr := e.addHeld(channel.Held{HeldTotal: -uint64(amount), BlockedCount: -1})
 			err = cmp.Or(err, heldErr, e.addBlockedCount(blocked.route, -1))
 		}
-	}
-	return err
+		return err
+	})
 }

@@ -52,6 +52,8 @@ type Transaction interface {
 	Horizons() writeset.Horizons
 	// FormatVersion returns the shard's active version.
 	FormatVersion() shard.FormatVersion
+	// Pending returns the encoded writes so far.
+	Pending() []byte
 	// Rollback discards all writes so far.
 	Rollback()
 	Put(key, value []byte)
@@ -98,6 +100,8 @@ type Settings struct {
 	GetPublishedEpoch channel.PublishedEpochs
 	// MaxBacklogSize is the size in bytes of unsettled entries, without their memos, at which a channel refuses payments. It defaults to DefaultMaxBacklogSize.
 	MaxBacklogSize int
+	// StepBudget is the size in bytes of reads or writes after which a call of a channel takes no further step. It defaults to DefaultStepBudget.
+	StepBudget int
 }
 
 // primaryState is what commands share between transactions. None of it is replicated.

@@ -17,7 +17,7 @@ import (
 // MaxCrossSlotLegCount is the number of payments of one ATOMIC that may leave its slot.
 const MaxCrossSlotLegCount = 16
 
-// maxGroupSize bounds the arguments of such a request, because their release writes all legs once for each that leaves the shard.
+// maxGroupSize bounds the arguments of such a request. debitLeg bounds its legs, which have keys that it does not name.
 const maxGroupSize = 256 << 10
 
 // checkCrossSlotLegs validates an ATOMIC, and sets hasCrossSlotLegs.
@@ -53,6 +53,8 @@ func (c *Call) checkCrossSlotLegs() error {
 // legCollector holds the debited legs of the running ATOMIC.
 type legCollector struct {
 	legs []channel.Entry
+	// size is that of the encoded legs, without their group, which depends on the shards of the payees.
+	size int
 	// route is zero if all legs stay in the shard.
 	route paymentRoute
 	// amountByPayee sums the legs so far, up to math.MaxInt64.
@@ -167,6 +169,9 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 	}
 	if status != paymentOK {
 		return e.declinePayment(call, key, status)
+	}
+	if collector.size += len(leg.Append(e.writeBuffer[:0])); collector.size > e.primary.getMaxLegsSize() {
+		return newReplyError("ERR the payments of an ATOMIC with a to_key in another slot exceed the limit of %d bytes; each CAPTURE counts with the key of its account", e.primary.getMaxLegsSize())
 	}
 	if err := e.postDebit(call, payer, &leg); err != nil {
 		return err

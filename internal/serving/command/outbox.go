@@ -23,6 +23,10 @@ type outboundEnd struct {
 	hasLegs      bool
 	// needsHead says that the channel is open without a stored head. hasAgreedAncestors caches a result of getPayeeChannel.
 	needsHead, hasAgreedAncestors bool
+	// isDestinationFull is IsDiskFull of the last settled receipt.
+	isDestinationFull bool
+	// entryBlock is the memory of the next entries. They outlive their transactions, and so share none with another channel's.
+	entryBlock []byte
 }
 
 // savedEnd is an end as a transaction has found it.
@@ -38,6 +42,8 @@ type ChannelError struct {
 	// Stop is empty if the channel is only full.
 	Stop         channel.Stop
 	BacklogCount uint64
+	// IsDiskFull says that the channel is open, and that the disk of its destination is full.
+	IsDiskFull bool
 	// IsPending replaces the other fields. A request that would take the payment for paid has found it pending.
 	IsPending bool
 }
@@ -45,6 +51,9 @@ type ChannelError struct {
 func (e *ChannelError) Error() string {
 	if e.IsPending {
 		return "an ATOMIC has debited this payment_key and may still be refunded, so MULTI, WITHGTID and IDEMPOTENT cannot use it yet"
+	}
+	if e.IsDiskFull {
+		return fmt.Sprintf("the disk of shard=%d, which owns to_key, is almost full; delete data or add space", e.ID.Destination)
 	}
 	switch e.Stop {
 	case "":
@@ -107,6 +116,8 @@ func (e *execution) getOpenChannel(slot int) (*outboundEnd, error) {
 		return nil, err
 	case refusal != nil:
 		return nil, refusal
+	case end.isDestinationFull:
+		return nil, &ChannelError{ID: end.ID, IsDiskFull: true}
 	case end.Sent.Size-end.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize)):
 		return nil, &ChannelError{ID: end.ID, BacklogCount: end.Sent.Number - end.Settled.Number}
 	}
@@ -123,17 +134,17 @@ func (e *execution) discardChannelChanges() {
 
 // appendEntry adds entry to the channel of end, and returns its route.
 func (e *execution) appendEntry(end *outboundEnd, entry *channel.Entry) paymentRoute {
-	const blockSize, maxEntryOverhead, maxChunkOverhead = 32 << 10, 80, 384
-	// The entries outlive the transaction, and share blocks of memory to spare it an allocation.
-	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Currency) + len(entry.Hold) + len(entry.Memo) + len(entry.Legs) + maxEntryOverhead; cap(e.entryBlock) < size {
-		e.entryBlock = make([]byte, 0, max(size, blockSize))
+	const blockSize, maxEntryOverhead, maxChunkOverhead = 8 << 10, 80, 384
+	// The entries share blocks of memory to spare the transaction an allocation.
+	if size := len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Currency) + len(entry.Hold) + len(entry.Memo) + len(entry.Legs) + maxEntryOverhead; cap(end.entryBlock) < size {
+		end.entryBlock = make([]byte, 0, max(size, blockSize))
 	}
 	if end.needsHead {
 		end.needsHead = false
 		e.putOutbound(&end.Outbound)
 	}
-	encoded := entry.Append(e.entryBlock)
-	e.entryBlock = encoded[len(encoded):]
+	encoded := entry.Append(end.entryBlock)
+	end.entryBlock = encoded[len(encoded):]
 	if len(end.unflushed.Entries) == 0 {
 		end.unflushed.Previous = end.Sent
 		e.primary.unflushedSize += maxChunkOverhead

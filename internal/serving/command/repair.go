@@ -150,7 +150,7 @@ func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch)
 
 // NewRestoreCall returns a call that debits, on the source, the payments of a batch of the destination's
 // journal again, whatever the balances. Their next settlement refunds the rejected ones. If the source has other
-// entries under their numbers, it displaces those first, and may then report NeedsMoreSteps instead.
+// entries under their numbers, it displaces those first. It reports NeedsMoreSteps until it has done all that.
 func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 	call := newChannelCall("cascade.restore", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
 		head, err := e.getOutbound(id.Destination)
@@ -176,6 +176,10 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			return nil
 		}
 		for entry := range rest.Entries.List() {
+			if result.NeedsMoreSteps = !e.startStep(); result.NeedsMoreSteps {
+				rest, _ = rest.CutAfter(head.Sent.Number)
+				break
+			}
 			route := e.appendEntry(head, entry)
 			isVoid, err := e.restoreEntry(route, entry, rest.Rejected.FindReason(route.number), result)
 			if isVoid {

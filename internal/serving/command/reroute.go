@@ -94,7 +94,6 @@ func (e *execution) resendEntry(former paymentRoute, entry *channel.Entry, end *
 		entry.Memo, err = readMemo(e.reader, entry.Key)
 	}
 	route = e.appendEntry(end, entry)
-	e.reservedSize += len(entry.Key) + len(entry.From) + len(entry.To) + len(entry.Memo) + len(entry.Legs)
 	return route, cmp.Or(err, e.replaceRoute(former, route, entry))
 }
 
@@ -117,7 +116,7 @@ func (e *execution) replaceRoute(former, route paymentRoute, entry *channel.Entr
 // takeOverEntries appends takeovers for some inherited entries.
 func (e *execution) takeOverEntries(result *ChannelResult) error {
 	heads, err := e.listInheritedHeads()
-	for index := 0; index < len(heads) && err == nil && e.reservedSize < maxSettledSize; index++ {
+	for index := 0; index < len(heads) && err == nil && !e.isBudgetSpent(); index++ {
 		var end *outboundEnd
 		if end, err = e.getOutbound(heads[index].Destination); err == nil && end.Stop == "" {
 			result.NeedsMoreSteps, err = true, e.takeOverChannel(&heads[index], end, result)
@@ -149,13 +148,13 @@ func (e *execution) takeOverChannel(head *channel.Outbound, end *outboundEnd, re
 	var chunks []chunkIndex
 	err := listChunks(e.reader, head.ID, head.Settled.Number, false, func(index chunkIndex) bool {
 		chunks = append(chunks, index)
-		return index.end.Size-head.Settled.Size < maxSettledSize
+		return index.end.Size-head.Settled.Size < uint64(e.primary.getStepBudget())
 	})
-	for index := 0; index < len(chunks) && err == nil && e.reservedSize < maxSettledSize; index++ {
+	for index := 0; index < len(chunks) && err == nil && !e.isBudgetSpent(); index++ {
 		var batch channel.Batch
 		batch, err = readChunk(e.reader, head.ID, chunks[index], head.Settled.Number)
 		for entry, encoded := range batch.Entries.List() {
-			if err != nil || e.reservedSize >= maxSettledSize {
+			if err != nil || !e.startStep() {
 				break
 			}
 			head.Settled = head.Settled.Advance(entry, encoded)

@@ -8,11 +8,10 @@ import (
 )
 
 // One settlement passes up to maxSettledChunkCount chunks. It acts on up to maxSettledStepCount
-// rejections and legs, each of which may read the disk, and writes about maxSettledSize bytes for them.
+// rejections and legs, each of which may read the disk, as far as its budget allows (stepbudget.go).
 const (
 	maxSettledChunkCount = 1024
 	maxSettledStepCount  = 32
-	maxSettledSize       = 256 << 10
 	// A step costs stepCost, and one for a moved entry 1, because it reads only the payment's record.
 	stepCost = 16
 )
@@ -30,6 +29,7 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 		// Only the present epoch's delivery has fenced the earlier primaries.
 		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" && !isEarly {
 			e.primary.observeHeirCredits(&receipt)
+			head.isDestinationFull = receipt.IsDiskFull
 			err = e.settleReceipt(&head.Outbound, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
 		}
 		result.Heads, result.CededSlots = append(result.Heads, head.Outbound), e.primary.getSplits().cededSlots
@@ -161,7 +161,7 @@ func (e *execution) settleChunk(head *channel.Outbound, chunk chunkIndex, receip
 			if *remainingStepCount -= stepCost; rejection.Reason == channel.ReasonMoved {
 				*remainingStepCount += stepCost - 1
 			}
-			if *remainingStepCount < 0 || e.reservedSize > maxSettledSize {
+			if *remainingStepCount < 0 || !e.startStep() {
 				result.NeedsMoreSteps = true
 				return nil
 			}

@@ -44,6 +44,8 @@ type Options struct {
 	Logger *slog.Logger
 	// LoadMeter may be nil.
 	LoadMeter *slotload.Meter
+	// MemoryBudget is that of outbox.Options.
+	MemoryBudget int
 }
 
 // Service is safe for concurrent use.
@@ -53,6 +55,7 @@ type Service struct {
 	createdAt   time.Time
 	tasks       sync.WaitGroup
 	dialLimiter *rate.Limiter
+	failureLog  rate.Sometimes
 	// hasUnconfirmed is true if WaitUntilConfirmed may have to wait.
 	hasUnconfirmed atomic.Bool
 
@@ -80,7 +83,10 @@ type term struct {
 
 // New returns a Service that lasts until ctx ends.
 func New(ctx context.Context, options Options) *Service {
-	return &Service{options: options, ctx: ctx, createdAt: time.Now(), destinations: map[int]*destination{}, dialLimiter: rate.NewLimiter(dialRate, dialBurst)}
+	return &Service{
+		options: options, ctx: ctx, createdAt: time.Now(), destinations: map[int]*destination{},
+		dialLimiter: rate.NewLimiter(dialRate, dialBurst), failureLog: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Run starts a dispatcher for each epoch that the node leads, and returns once all has stopped.
@@ -112,14 +118,18 @@ func (s *Service) waitForRoleChange(ctx context.Context, leaderEpoch gtid.Epoch)
 
 // update runs change under the mutex.
 func (s *Service) update(change func()) {
-	s.mutex.Lock()
-	change()
-	finished := s.finished
-	s.finished = nil
-	s.mutex.Unlock()
-	for _, onDone := range finished {
+	for _, onDone := range s.runLocked(change) {
 		onDone()
 	}
+}
+
+// runLocked frees the mutex in a panic too, which deferred calls and the HTTP server's recovery would otherwise turn into a deadlock.
+func (s *Service) runLocked(change func()) (finished []func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	finished, s.finished = s.finished, nil
+	return finished
 }
 
 func (s *Service) getUptime() time.Duration { return time.Since(s.createdAt) }
@@ -145,7 +155,7 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 	t := &term{service: s, epoch: epoch}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{
-		Shard: s.options.Shard, Epoch: epoch, GetSlots: s.getSlots, Effects: t,
+		Shard: s.options.Shard, Epoch: epoch, GetSlots: s.getSlots, Effects: t, MemoryBudget: s.options.MemoryBudget,
 		GetPublishedEpoch: func(shard int) gtid.Epoch { return s.options.GetRoutes().GetPublishedEpoch(shard) },
 	})
 	s.term, s.ledAt = t, s.getUptime()
@@ -202,6 +212,11 @@ func (t *term) update(change func()) {
 func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
 	t.service.tasks.Go(func() {
 		err := t.service.options.Executor.ExecuteCall(t.ctx, call)
+		if err != nil && t.ctx.Err() == nil && t.service.options.Executor.Progress().LeaderEpoch == t.epoch {
+			t.service.failureLog.Do(func() {
+				t.service.options.Logger.Warn("a step of payments between shards has failed, and is repeated", "call", call.Name(), "error", err)
+			})
+		}
 		t.update(func() {
 			if done(err == nil); err == nil && !t.hasSurveyed {
 				t.hasSurveyed = true

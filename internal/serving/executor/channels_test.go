@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -28,6 +29,7 @@ func runWithChannels(t *testing.T, test func(f *channelFixture)) {
 		f.executor.settings.GetSlots = func() *hashslot.Map { return slots }
 		f.executor.onEntries = func(_ gtid.Epoch, entries []channel.Queued) { f.entries = append(f.entries, entries...) }
 		f.executor.checkSpace = func() error { return f.spaceErr }
+		f.executor.settings.CheckSpace = f.executor.checkSpace
 		f.Promote(2) // Its interpreter has the settings.
 		f.Apply()
 		f.execute("SET {b}a 100")
@@ -69,7 +71,7 @@ func TestEntriesLeaveOnlyOnceCommitted(t *testing.T) {
 	})
 }
 
-func TestFullDiskDelaysCreditsAndRefusesNoRefund(t *testing.T) {
+func TestExhaustedDiskDelaysCreditsAndRefusesNoRefund(t *testing.T) {
 	runWithChannels(t, func(f *channelFixture) {
 		f.execute("TRANSFER {b}p {b}a {c}unknown 30")
 		synctest.Wait()
@@ -80,10 +82,28 @@ func TestFullDiskDelaysCreditsAndRefusesNoRefund(t *testing.T) {
 		}
 		credit := channel.Entry{Kind: channel.KindCredit, Amount: 1, Key: []byte("{c}p"), From: []byte("{c}a"), To: []byte("{b}a")}
 		delivery, _ := command.NewDeliveryCall(channel.Delivery{Header: channel.Header{ID: channel.ID{Source: 1}}, Entries: credit.Append(nil)})
-		if err := f.executeCall(delivery); err == nil {
-			t.Error("a full disk has taken a credit")
+		if receipt := delivery.GetReceipt(channel.Header{}, f.executeCall(delivery)); receipt.Refusal != "" || receipt.Applied.Number != 0 || !receipt.IsDiskFull {
+			t.Errorf("receipt=%+v, expected the stored position and a full disk", receipt)
 		}
 		executortest.CheckReplies(t, f.execute("GET {b}a", "HGET {b}p status"), "100", "noaccount")
+		f.spaceErr = errors.New("the disk is almost full")
+		if receipt := delivery.GetReceipt(channel.Header{}, f.executeCall(delivery)); receipt.Applied.Number != 1 || !receipt.IsDiskFull {
+			t.Errorf("receipt=%+v, expected the credit and a full disk", receipt)
+		}
+		executortest.CheckReplies(t, f.execute("GET {b}a"), "101")
+	})
+}
+
+func TestFormerPrimaryRefusesItsOwnCallsAtOnce(t *testing.T) {
+	runWithChannels(t, func(f *channelFixture) {
+		f.Follow(3, "other")
+		f.Apply()
+		synctest.Wait()
+		var surveyErr error
+		f.executor.SubmitCall(NewOwnStream(), command.NewSurveyCall(), func(err error) { surveyErr = err })
+		if synctest.Wait(); surveyErr == nil {
+			t.Error("the survey waits at the head of the queue, before every client's request")
+		}
 	})
 }
 

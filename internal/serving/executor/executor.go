@@ -220,7 +220,12 @@ func (e *Executor) Run(ctx context.Context) error {
 	defer cancel()
 	tasks.Go(func() { e.expireSessions(ctx) })
 	stepper := e.NewStepper()
-	defer stepper.Stop()
+	err := e.runSteps(ctx, stepper)
+	stepper.Stop() // Not deferred: during a panic its callbacks could deadlock, and the process would never end.
+	return err
+}
+
+func (e *Executor) runSteps(ctx context.Context, stepper Stepper) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	// The timer is reset only to an earlier time, which spares most steps the call.

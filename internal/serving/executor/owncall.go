@@ -17,7 +17,7 @@ import (
 var ownBudget = memorybudget.NewBudget(math.MaxInt / 4)
 
 // NewOwnStream returns a stream for SubmitCall. Its calls execute in order, and none waits for a primary on another node.
-func NewOwnStream() *Stream { return &Stream{KnowsPeer: func(string) bool { return false }} }
+func NewOwnStream() *Stream { return &Stream{KnowsPeer: func(string) bool { return true }} }
 
 // SubmitCall queues a call that no client has sent. onComplete gets nil once it has committed. It may be
 // called before SubmitCall returns, and must not block. SubmitCall waits only if many keys are being read from the disk,

@@ -6,6 +6,7 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/cascade/internal/model/channel"
@@ -19,6 +20,10 @@ const (
 	TickInterval = 10 * time.Millisecond
 	// surveyInterval is how soon the dispatcher finds entries that HandleEntries has not brought.
 	surveyInterval = time.Second
+	// minReportedDelay keeps the ordinary wait for a settlement out of the report.
+	minReportedDelay = time.Second
+	// DefaultMemoryBudget is the default of Options.MemoryBudget.
+	DefaultMemoryBudget = 32 << 20
 )
 
 // Effects is what a Dispatcher can do. Neither method may block, or call the Dispatcher before it returns.
@@ -39,6 +44,8 @@ type Options struct {
 	// GetPublishedEpoch may be nil.
 	GetPublishedEpoch channel.PublishedEpochs
 	Effects           Effects
+	// MemoryBudget is the size in bytes that the queues of all channels share. Each may have its even part of as much again. It defaults to DefaultMemoryBudget.
+	MemoryBudget int
 }
 
 // Dispatcher serves one epoch of a primary. It is not safe for concurrent use. It may outlast the
@@ -49,9 +56,12 @@ type Dispatcher struct {
 	// channels is indexed by destination. It has no sender for the shard itself.
 	channels   []*sender
 	lastSerial uint64
+	// queueSize is the sum of those of channels.
+	queueSize int
 
-	isSurveying, isRetrying, isClosed bool
-	surveyAt                          time.Duration
+	isSurveying, isClosed bool
+	isRetrying            [command.RetryKindCount]bool
+	surveyAt              time.Duration
 	// needsSurvey asks for one that starts after it was set. slots is the last result of GetSlots.
 	needsSurvey bool
 	slots       *hashslot.Map
@@ -72,6 +82,7 @@ type Dispatcher struct {
 
 // NewDispatcher returns a Dispatcher that does nothing before its first Tick.
 func NewDispatcher(options Options) *Dispatcher {
+	options.MemoryBudget = cmp.Or(options.MemoryBudget, DefaultMemoryBudget)
 	return &Dispatcher{options: options, groupWaits: map[uint64][]wait{}, deliveredAt: map[int]time.Duration{}}
 }
 
@@ -117,7 +128,7 @@ func (d *Dispatcher) HandleReceipt(receipt channel.Receipt) {
 // HandleReconnect reports that deliveries to destination were lost, and that new ones can arrive.
 func (d *Dispatcher) HandleReconnect(destination int) {
 	s := d.getSender(destination)
-	s.rewind(0) // Even an idle channel asks, because a forced failover may have lost credits.
+	s.forgetFlights(0) // Even an idle channel asks, because a forced failover may have lost credits.
 	s.advance()
 }
 
@@ -130,9 +141,10 @@ func (d *Dispatcher) IsUnconfirmed(destination int) bool {
 func (d *Dispatcher) GetReport() channel.Report {
 	report := channel.Report{BlockedCount: d.blockedCount}
 	for destination, s := range d.channels {
-		if s != nil && s.hasHead && (s.head.Stop != "" || s.last > s.delivered.Number) {
+		if s != nil && s.hasHead && (s.head.Stop != "" || s.last > s.delivered.Number || s.getSettlementDelay() > minReportedDelay || s.isDiskFull) {
 			report.Channels = append(report.Channels, channel.Status{
 				Destination: destination, Stop: s.head.Stop, BacklogCount: s.last - s.delivered.Number, DelayMs: s.getDelay().Milliseconds(),
+				UnsettledCount: s.delivered.Number - s.head.Settled.Number, SettlementDelayMs: s.getSettlementDelay().Milliseconds(), Refusal: s.refusal, IsDiskFull: s.isDiskFull,
 			})
 		}
 	}
@@ -150,7 +162,7 @@ func (d *Dispatcher) getSender(destination int) *sender {
 		d.channels = append(d.channels, nil)
 	}
 	if d.channels[destination] == nil {
-		d.channels[destination] = &sender{dispatcher: d, id: channel.ID{Source: d.options.Shard, Destination: destination}}
+		d.channels[destination] = &sender{dispatcher: d, id: channel.ID{Source: d.options.Shard, Destination: destination}, window: newWindow()}
 	}
 	return d.channels[destination]
 }
@@ -195,17 +207,19 @@ func (d *Dispatcher) survey() {
 			}
 			s.advance()
 		}
-		if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0 || result.HasInherited) && !d.isRetrying {
-			d.retryHeld()
+		for kind, isRetrying := range d.isRetrying {
+			if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0 || result.HasInherited) && !isRetrying {
+				d.retryHeld(kind)
+			}
 		}
 	})
 }
 
-func (d *Dispatcher) retryHeld() {
-	d.isRetrying = true
-	d.execute(command.NewRetryCall(), func(result *command.ChannelResult) {
-		if d.isRetrying = false; result != nil && result.NeedsMoreSteps {
-			d.retryHeld()
+func (d *Dispatcher) retryHeld(kind int) {
+	d.isRetrying[kind] = true
+	d.execute(command.NewRetryCall(kind), func(result *command.ChannelResult) {
+		if d.isRetrying[kind] = false; result != nil && result.NeedsMoreSteps {
+			d.retryHeld(kind)
 		}
 	})
 }

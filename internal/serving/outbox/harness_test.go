@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -39,6 +40,13 @@ type cluster struct {
 	// isLost, if set, drops a delivery, and isReceiptLost its receipt.
 	isLost, isReceiptLost func(channel.Delivery) bool
 	maxBacklogSize        int
+	// stepBudget, unless 0, also scales the limits on a call's reads and writes.
+	stepBudget int
+	// receiptDelay holds each receipt in delayedEvents.
+	receiptDelay  time.Duration
+	delayedEvents map[time.Duration][]func()
+	// spaceErrors holds the result of Settings.CheckSpace by shard.
+	spaceErrors map[int]error
 	// getReceiver, if set, returns the primary to which sender delivers, or nil to drop the delivery.
 	getReceiver func(sender *testShard, destination int) *testShard
 	// replaced holds former primaries that keep running.
@@ -64,6 +72,7 @@ func (s *testShard) getPublishedEpoch(shard int) gtid.Epoch { return s.published
 func newCluster(t *testing.T) *cluster {
 	slots := hashslot.NewEvenMap(shardCount)
 	c := &cluster{T: t, shards: make([]*testShard, shardCount), slots: slots, routedSlots: slots, ownerships: map[int]*split.Ownership{}}
+	c.delayedEvents, c.spaceErrors = map[time.Duration][]func(){}, map[int]error{}
 	for index := range c.shards {
 		c.startEpoch(index, commandtest.NewStore(), gtid.Set{}, 1<<20)
 	}
@@ -81,6 +90,7 @@ func (c *cluster) startEpoch(index int, store *commandtest.Store, history gtid.S
 	store.Configure(command.Settings{
 		Shard: index, GetSlots: getSlots, GetHistory: func() gtid.Set { return s.history }, MaxBacklogSize: c.maxBacklogSize,
 		GetPublishedEpoch: s.getPublishedEpoch, GetOwnership: func() *split.Ownership { return c.ownerships[index] },
+		StepBudget: c.stepBudget, CheckSpace: func() error { return c.spaceErrors[index] },
 	})
 	s.dispatcher = outbox.NewDispatcher(outbox.Options{Shard: index, Epoch: epoch, GetSlots: getSlots, GetPublishedEpoch: s.getPublishedEpoch, Effects: s})
 	if previous := c.shards[index]; previous != nil {
@@ -106,6 +116,10 @@ func (c *cluster) saveShard(index int) (forceFailover func()) {
 func (s *testShard) commit(call *command.Call) *command.ChannelResult {
 	if err := s.store.ExecuteCall(call); err != nil {
 		s.cluster.Fatal(err)
+	}
+	// These are the executor's limits, in proportion.
+	if budget := cmp.Or(s.cluster.stepBudget, command.DefaultStepBudget); s.store.ReadSize > 256*budget || s.store.Writes.Size() > 28*budget {
+		s.cluster.Fatalf("call=%s has read_size=%d and write_size=%d with step_budget=%d", call.Name(), s.store.ReadSize, s.store.Writes.Size(), budget)
 	}
 	if call.IsWrite() {
 		s.dispatcher.HandleEntries(s.store.GetInterpreter().GetEntries())
@@ -133,7 +147,7 @@ func (s *testShard) Send(delivery channel.Delivery) {
 			return
 		}
 		if receipt := receiver.receive(delivery); c.isReceiptLost == nil || !c.isReceiptLost(delivery) {
-			c.schedule(func() { s.dispatcher.HandleReceipt(receipt) })
+			c.scheduleAfter(c.receiptDelay, func() { s.dispatcher.HandleReceipt(receipt) })
 		}
 	})
 }
@@ -147,17 +161,29 @@ func (s *testShard) receive(delivery channel.Delivery) channel.Receipt {
 	if err != nil {
 		s.cluster.Fatal(err)
 	}
+	s.dispatcher.ObserveDelivery(&delivery)
 	s.commit(call)
 	return call.GetReceipt(delivery.Header, nil)
 }
 
 func (c *cluster) schedule(event func()) { c.events = append(c.events, event) }
 
+// scheduleAfter takes a multiple of outbox.TickInterval.
+func (c *cluster) scheduleAfter(delay time.Duration, event func()) {
+	if delay == 0 {
+		c.schedule(event)
+	} else {
+		c.delayedEvents[c.now+delay] = append(c.delayedEvents[c.now+delay], event)
+	}
+}
+
 func (c *cluster) run(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += outbox.TickInterval {
 		for _, s := range slices.Concat(c.shards, c.replaced) {
 			s.dispatcher.Tick(c.now)
 		}
+		c.events = append(c.events, c.delayedEvents[c.now]...)
+		delete(c.delayedEvents, c.now)
 		for count := 0; len(c.events) > 0; count++ {
 			if count > 100_000 {
 				c.Fatal("the dispatchers make calls without end")

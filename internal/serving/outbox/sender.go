@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/channel"
@@ -9,14 +8,13 @@ import (
 )
 
 const (
-	// A channel has up to maxFlightCount unanswered deliveries, each of about maxDeliverySize bytes at most.
-	maxFlightCount  = 32
+	// maxDeliverySize bounds a delivery without its last entry.
 	maxDeliverySize = 128 << 10
 	// maxQueueSize bounds a channel's entries in memory. Later ones are loaded from the outbox, loadSize bytes at a time.
 	maxQueueSize = 8 << 20
 	loadSize     = 256 << 10
-	// receiptTimeout is how long a channel waits for any receipt before it delivers again.
-	receiptTimeout = 2 * time.Second
+	// queuedOverhead is the memory of a channel.Queued without its encoding.
+	queuedOverhead = 64
 	// The delay after a failure doubles from TickInterval up to maxRetryDelay.
 	maxRetryDelay = 500 * time.Millisecond
 	// An empty delivery compares the ends of a channel that is stopped, or idle.
@@ -40,17 +38,22 @@ type sender struct {
 	delivered channel.Position
 	queue     []channel.Queued
 	queueSize int
-	// sentCount entries of queue are in flights.
+	// sentCount entries of queue are in the flights of window.
 	sentCount int
-	flights   []flight
+	window    window
 	isLoading bool
 	loadAt    time.Duration
 	// waitingSince is when delivered last advanced, or fell behind last.
 	waitingSince time.Duration
+	// unsettledSince is when head.Settled last advanced, or fell behind delivered.
+	unsettledSince time.Duration
+	// refusal and isDiskFull are those of channel.Status.
+	refusal    string
+	isDiskFull bool
 
 	failureCount int
-	// Nothing is sent before retryAt. The flights are given up at timeoutAt.
-	retryAt, timeoutAt, probeAt time.Duration
+	// Nothing is sent before retryAt.
+	retryAt, probeAt time.Duration
 
 	// unsettled is the newest receipt, until a settlement has applied it.
 	unsettled  *timedReceipt
@@ -67,12 +70,6 @@ type sender struct {
 	verifiedNumber uint64
 	// waits is in order of number.
 	waits []wait
-}
-
-// flight is an unanswered delivery that ends with the entry last.
-type flight struct {
-	serial, last uint64
-	sentAt       time.Duration
 }
 
 // timedReceipt is a receipt with the time of its delivery. The destination may have lost entries at any time since.
@@ -96,6 +93,24 @@ func (s *sender) getDelay() time.Duration {
 	return s.dispatcher.now - s.waitingSince
 }
 
+func (s *sender) getSettlementDelay() time.Duration {
+	if s.delivered.Number == s.head.Settled.Number {
+		return 0
+	}
+	return s.dispatcher.now - s.unsettledSince
+}
+
+// getQueueLimit returns the size at which the queue takes no further entry. Channels that are stuck cannot lower it below an even part of the budget.
+func (s *sender) getQueueLimit() int {
+	d := s.dispatcher
+	return min(max(d.options.MemoryBudget/len(d.channels), d.options.MemoryBudget-d.queueSize+s.queueSize, 2), maxQueueSize)
+}
+
+func (s *sender) addQueueSize(change int) {
+	s.queueSize += change
+	s.dispatcher.queueSize += change
+}
+
 func (s *sender) raiseLast(number uint64) {
 	if s.last == s.delivered.Number {
 		s.waitingSince = s.dispatcher.now
@@ -107,8 +122,9 @@ func (s *sender) enqueue(entry channel.Queued) {
 	if s.raiseLast(entry.Position.Number); entry.GetKind() != channel.KindCredit {
 		s.lastLeg = max(s.lastLeg, entry.Position.Number)
 	}
-	if s.hasHead && entry.Position.Number == s.getPosition(len(s.queue)).Number+1 && s.queueSize < maxQueueSize {
-		s.queue, s.queueSize = append(s.queue, entry), s.queueSize+len(entry.Encoded)
+	if s.hasHead && entry.Position.Number == s.getPosition(len(s.queue)).Number+1 && s.queueSize < s.getQueueLimit() {
+		s.queue = append(s.queue, entry)
+		s.addQueueSize(len(entry.Encoded) + queuedOverhead)
 	}
 }
 
@@ -126,6 +142,9 @@ func (s *sender) updateHead(head channel.Outbound) {
 	if s.raiseLast(head.Sent.Number); head.Stop.NeedsRepair() {
 		s.waits = nil // A repair may give their numbers to other payments. They end at their timeouts.
 	}
+	if head.Settled.Number > s.head.Settled.Number {
+		s.unsettledSince = s.dispatcher.now
+	}
 	if s.head, s.hasHead = head, true; head.Settled.Number > s.delivered.Number {
 		s.advanceDelivered(head.Settled)
 	}
@@ -133,23 +152,33 @@ func (s *sender) updateHead(head channel.Outbound) {
 }
 
 func (s *sender) forgetUnsettled() {
-	s.delivered, s.queue, s.queueSize, s.verifiedNumber = s.head.Settled, nil, 0, 0
-	s.rewind(0)
+	s.delivered, s.queue, s.verifiedNumber = s.head.Settled, nil, 0
+	s.addQueueSize(-s.queueSize)
+	s.forgetFlights(0)
 }
 
 func (s *sender) advanceDelivered(position channel.Position) {
 	count := int(min(position.Number-s.delivered.Number, uint64(len(s.queue))))
 	for _, entry := range s.queue[:count] {
-		s.queueSize -= len(entry.Encoded)
+		s.addQueueSize(-len(entry.Encoded) - queuedOverhead)
+	}
+	if s.delivered.Number <= s.head.Settled.Number {
+		s.unsettledSince = s.dispatcher.now
 	}
 	clear(s.queue[:count])
 	s.delivered, s.queue, s.sentCount, s.waitingSince = position, s.queue[count:], max(s.sentCount-count, 0), s.dispatcher.now
 }
 
-// rewind gives up the flights, and sends again after delay.
+// rewind sends the entries in flight again after delay. Their receipts still count.
 func (s *sender) rewind(delay time.Duration) {
-	s.flights, s.sentCount = s.flights[:0], 0
-	s.retryAt, s.probeAt = s.dispatcher.now+delay, s.dispatcher.now
+	s.window.abandonFlights()
+	s.sentCount, s.retryAt, s.probeAt = 0, s.dispatcher.now+delay, s.dispatcher.now
+}
+
+// forgetFlights is rewind for deliveries whose receipts would be outdated.
+func (s *sender) forgetFlights(delay time.Duration) {
+	s.rewind(delay)
+	s.window = newWindow()
 }
 
 func (s *sender) recordFailure() {
@@ -163,7 +192,7 @@ func (s *sender) advance() {
 	if !s.hasHead || s.dispatcher.isClosed {
 		return
 	}
-	if len(s.flights) > 0 && now >= s.timeoutAt {
+	if s.window.hasTimedOut(now) {
 		s.recordFailure()
 	}
 	if s.unsettled != nil && !s.isSettling && now >= s.settleAt {
@@ -173,13 +202,13 @@ func (s *sender) advance() {
 		return
 	}
 	// While a channel fails, one delivery at a time finds out when it works again.
-	for s.head.Stop == "" && s.sentCount < len(s.queue) && len(s.flights) < maxFlightCount && (s.failureCount == 0 || len(s.flights) == 0) {
-		s.send(min(len(s.queue)-s.sentCount, channel.MaxDeliveryCount))
+	for s.head.Stop == "" && s.sentCount < min(len(s.queue), s.window.maxEntryCount) && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) {
+		s.send(min(min(len(s.queue), s.window.maxEntryCount)-s.sentCount, channel.MaxDeliveryCount))
 	}
-	if len(s.flights) == 0 && now >= s.probeAt && !s.isSettling {
+	if s.window.isEmpty() && now >= s.probeAt && !s.isSettling {
 		s.send(0)
 	}
-	if s.head.Stop == "" && !s.isLoading && now >= s.loadAt && s.getPosition(len(s.queue)).Number < s.last && s.queueSize < maxQueueSize/2 {
+	if s.head.Stop == "" && !s.isLoading && now >= s.loadAt && s.getPosition(len(s.queue)).Number < s.last && s.queueSize < s.getQueueLimit()/2 {
 		s.load()
 	}
 }
@@ -194,14 +223,12 @@ func (s *sender) send(maxCount int) {
 	for _, entry := range s.queue[s.sentCount : s.sentCount+count] {
 		entries = append(entries, entry.Encoded...)
 	}
-	if len(s.flights) == 0 {
-		s.timeoutAt = d.now + receiptTimeout
-	}
 	if s.probeAt = d.now + idleProbeInterval; s.head.Stop != "" {
 		s.probeAt = d.now + stoppedProbeInterval
 	}
 	d.lastSerial++
-	s.flights, s.sentCount = append(s.flights, flight{d.lastSerial, end.Number, d.now}), s.sentCount+count
+	s.sentCount += count
+	s.window.addFlight(flight{d.lastSerial, previous.Number, end.Number, d.now})
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
 	d.options.Effects.Send(channel.Delivery{
 		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch,
@@ -229,17 +256,17 @@ func (s *sender) load() {
 }
 
 func (s *sender) handleReceipt(receipt channel.Receipt) {
-	index := slices.IndexFunc(s.flights, func(f flight) bool { return f.serial == receipt.Serial })
-	if index < 0 {
+	now := s.dispatcher.now
+	answered, isLate, found := s.window.findFlight(receipt.Serial)
+	if !found || isLate && receipt.Refusal != "" {
 		return
 	}
-	last, sentAt, now := s.flights[index].last, s.flights[index].sentAt, s.dispatcher.now
-	s.flights, s.timeoutAt = slices.Delete(s.flights, 0, index+1), now+receiptTimeout
-	if receipt.Refusal != "" {
+	if s.refusal = receipt.Refusal; receipt.Refusal != "" {
 		s.recordFailure()
 		return
 	}
-	if receipt.AwaitsSource {
+	s.window.removeFlightsUpTo(answered, now)
+	if s.isDiskFull = receipt.IsDiskFull; receipt.AwaitsSource || receipt.IsDiskFull {
 		s.probeAt = min(s.probeAt, now+stoppedProbeInterval)
 	}
 	count := receipt.Applied.Number - s.delivered.Number
@@ -251,9 +278,15 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 		// Only a settlement can tell whether the destination is merely ahead of the queue.
 		s.forgetUnsettled()
 	}
-	if isKnown && receipt.Applied.Number >= last {
+	switch applied := receipt.Applied.Number; {
+	case isKnown && applied >= answered.last:
 		s.failureCount = 0
-	} else {
+		s.window.grow()
+	case isKnown && count > 0 && applied > answered.previous: // The destination has spent its budget, and so ignores the later flights.
+		s.failureCount = 0
+		s.window.shrink(int(applied - answered.previous))
+		s.rewind(0)
+	case !isKnown || !isLate:
 		s.recordFailure()
 	}
 	if s.unsettled == nil {
@@ -262,7 +295,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	if s.failureCount > 0 || receipt.IsFenced || s.head.Stop != "" || len(receipt.Rejected) > 0 || s.lastLeg > s.head.Settled.Number {
 		s.settleAt = now
 	}
-	s.unsettled = &timedReceipt{receipt, sentAt}
+	s.unsettled = &timedReceipt{receipt, answered.sentAt}
 	s.resolveWaits()
 	s.advance()
 }
@@ -292,7 +325,7 @@ func (s *sender) settle() {
 			s.agreedAt, s.hasAgreed = receipt.requestedAt, true
 		}
 		if head.Stop != "" {
-			s.rewind(stoppedProbeInterval)
+			s.forgetFlights(stoppedProbeInterval)
 		} else if s.head.Stop != "" || head.CreditedAt.Epoch.Generation() != s.head.CreditedAt.Epoch.Generation() {
 			s.probeAt = s.dispatcher.now // Only a delivery tells the destination of the agreement.
 		}

@@ -31,6 +31,9 @@ type Store struct {
 	// Writes holds the write set of the latest call.
 	Writes writeset.Builder
 
+	// ReadSize counts the bytes that the latest ExecuteCall has read with Get and GetElement.
+	ReadSize int
+
 	// UnpredictedReadCount counts the GetElement calls that Call.ListElementKeys did not announce.
 	UnpredictedReadCount int
 	// SkippedTombstoneCount counts the deleted elements that iterations have passed.
@@ -76,7 +79,7 @@ func (s *Store) GetInterpreter() *command.Interpreter { return s.interpreter }
 // ExecuteCall runs a call that no client sends.
 func (s *Store) ExecuteCall(call *command.Call) error {
 	s.Writes.Reset()
-	s.undo = nil
+	s.undo, s.ReadSize = nil, 0
 	if !call.IsWrite() {
 		return command.ExecuteRead(call, s.shard, s, new(resp.Writer))
 	}
@@ -176,7 +179,7 @@ func (s *Store) applyWrite(write writeset.Write) {
 	}
 }
 
-// Pending implements command.RecordingTransaction.
+// Pending implements command.Transaction.
 func (s *Store) Pending() []byte { return s.Writes.Pending() }
 
 func (s *Store) invalidateBorrowed() {
@@ -196,6 +199,7 @@ func (s *Store) borrow(value []byte) []byte {
 
 func (s *Store) get(space map[string][]byte, key []byte) ([]byte, bool, error) {
 	value, found := space[string(key)]
+	s.ReadSize += len(value)
 	s.invalidateBorrowed()
 	return s.borrow(value), found, nil
 }
