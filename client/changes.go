@@ -58,7 +58,7 @@ type PaymentChange struct {
 	// HoldKey is set for a capture, and TimeoutMs for a hold.
 	HoldKey   string `json:"hold"`
 	TimeoutMs int64  `json:"timeout_ms"`
-	// TimeMs is the Unix time of a payment whose Status is "imported", which has moved no money.
+	// TimeMs is the Unix time in the record of a payment whose Status is "ok", "sent" or "imported". An imported one has moved no money.
 	TimeMs int64 `json:"time_ms"`
 }
 

@@ -140,8 +140,8 @@ func wrapError(reply Reply) Reply {
 
 // getErrorCode returns "" unless err is a node's error reply.
 func getErrorCode(err error) errorcode.Code {
-	if reply, isReply := errors.AsType[*valkey.ValkeyError](err); isReply {
-		return errorcode.Parse(reply.Error())
+	if reply, isReply := errors.AsType[*valkey.ValkeyError](err); isReply && !reply.IsNil() {
+		return errorcode.Parse(errorcode.RestoreGenericCode(reply.Error()))
 	}
 	return ""
 }

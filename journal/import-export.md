@@ -33,6 +33,29 @@ The others were a truncated row, a row of totals, a payment's own currency colum
 The first guess was that parsing limited the rate, so it became parallel before the first row above. The limit was the busiest account, whose lines must stay in order, with one round trip for each 500.
 The node treats these requests as expensive ones, so live payments go first. The importer takes about 18 µs of processor time a row. Reading the file is serial, so the rate cannot grow with the shards for long; that was not measured.
 
+### Blocked accounts
+
+Until its history is complete, an account cannot tell the retry of an old payment from a new one.
+
+| Option | Verdict |
+|---|---|
+| Freeze it | Not built. `FROZEN` is a stored decline, so the retry of a paid payment would be reported as unpaid for good. It would also overwrite a real freeze. |
+| Store the records before the accounts | Not built. A payment that overtakes its record gets a final `NOACCOUNT`, during the whole import. |
+| Two flags, and a refusal of debits that stores nothing | Chosen. A credit is declined, because a delivery that waits holds up its whole channel. |
+
+The accounts are unblocked in two passes, credits first. With one, a waiting payment would be declined whenever its payer was released before its payee.
+The block also says whether `BALANCE AT` may answer. Answering `STALE` until the first payment was rejected, because a dormant account would never answer. Sealing a history for good would end imports in two steps, so a later one needs `--amend-history`.
+
+A row whose amount, time or accounts are unreadable cannot be skipped. A mark for "unknown before this time" would have made `BALANCE AT` right, but each earlier line of a statement must state some balance.
+
+### Both sides or neither
+
+| Option | Verdict |
+|---|---|
+| The payee's line waits for the payer's reply | Not built. An account's lines are ordered, so each credit would cost its lane a round trip. |
+| Delete the stored side after a refusal | Not built. It could delete a payment of an earlier import whose other side has only expired, and the feed would show it. |
+| A pass that asks first | Chosen. The block keeps the answer true. A payee that this run has opened can refuse only what the payer does, so it is not asked. |
+
 ## Export
 
 | Option | Verdict |

@@ -32,7 +32,7 @@ func newImportCommand() *cobra.Command {
 		Long: `Open the accounts of one file with their balances, and add the payments of
 another as their history, which moves no money. Both files are checked before
 anything is written. Every step is safe to repeat, so the same command resumes
-an import that was interrupted.
+an import that was interrupted. Until it ends, its accounts take no payment.
 
 Accounts have the columns key, balance, and optionally currency, floor and frozen.
 Payments have key, from, to, amount, time, and optionally memo, status and currency.`,
@@ -52,12 +52,17 @@ Payments have key, from, to, amount, time, and optionally memo, status and curre
 	flags.StringVar(&options.DefaultCurrency, "currency", "", "`code` of the accounts whose row has none")
 	flags.IntVar(&options.Numbers.DecimalCount, "decimals", 0, "`number` of decimal places of the smallest unit: with 2, 12.50 is 1250 (default: amounts are integers in that unit)")
 	flags.BoolVar(&options.Numbers.HasDecimalComma, "decimal-comma", false, "read amounts such as 1.234,50")
+	flags.BoolVar(&options.Numbers.HasDecimalPoint, "decimal-point", false, "confirm that 1.200 has a fraction, and 1,200 has thousands")
+	flags.StringVar(&options.Backslash, "backslash", "", "literal or escape, the `meaning` of a backslash in CSV; PostgreSQL's text format has escapes")
+	flags.BoolVar(&options.IsVerbatim, "verbatim", false, "accept keys and currencies that look like totals, rounded numbers or misspellings")
 	flags.StringVar(&c.timeZone, "time-zone", "", "`zone` of the times that name none, such as UTC or Europe/Berlin")
 	flags.StringVar(&options.Times.DateOrder, "date-order", "", "dmy or mdy, the `order` of dates that end with their year")
 	flags.StringVar(&c.encoding, "encoding", "", "`name` of the encoding of files without a byte order mark (default: UTF-8)")
 	flags.BoolVar(&options.SkipsInvalid, "skip-invalid", false, "import the other rows if some are invalid")
 	flags.BoolVar(&options.ReplacesBalances, "replace-balances", false, "change imported accounts that have had no payment since")
+	flags.BoolVar(&options.AmendsHistory, "amend-history", false, "add payments to accounts whose import has ended, which can change their past balances")
 	flags.BoolVar(&c.isDryRun, "dry-run", false, "only check the files; needs no cluster")
+	command.MarkFlagsMutuallyExclusive("decimal-comma", "decimal-point")
 	_ = command.MarkFlagRequired("accounts") // It exists.
 	return command
 }
@@ -70,6 +75,9 @@ func (c *importCommand) resolveOptions(command *cobra.Command) (err error) {
 	}
 	if !slices.Contains([]string{"", "dmy", "mdy"}, options.Times.DateOrder) {
 		return fmt.Errorf("--date-order=%q is neither dmy nor mdy", options.Times.DateOrder)
+	}
+	if !slices.Contains([]string{"", ledgerfile.BackslashLiteral, ledgerfile.BackslashEscape}, options.Backslash) {
+		return fmt.Errorf("--backslash=%q is neither literal nor escape", options.Backslash)
 	}
 	if c.timeZone != "" {
 		if options.Times.Location, err = time.LoadLocation(c.timeZone); err != nil {
@@ -100,6 +108,10 @@ func (c *importCommand) run(command *cobra.Command) error {
 		}
 		bar.clearLine()
 		fmt.Fprintln(command.ErrOrStderr(), replaceControlCharacters(fmt.Sprintf("%s:%d: %s", rejection.Path, rejection.Line, rejection.Reason)))
+	}
+	c.options.OnColumns = func(path string, used, ignored []string) {
+		bar.clearLine()
+		fmt.Fprintln(command.ErrOrStderr(), replaceControlCharacters(fmt.Sprintf("%s has the columns %.40q, and ignored ones %.40q", path, used, ignored)))
 	}
 	report, err := importer.Run(command.Context(), c.options)
 	if bar.clearLine(); c.admin.isJSON {

@@ -146,8 +146,10 @@ func TestPaymentsAndTokensWithAccounts(t *testing.T) {
 	output, err := f.newCommand().Output()
 	requireNoError(t, err)
 	lines := strings.Split(string(output), "\n")
+	recordTime, err := f.client.Read(t.Context(), "HGET", "{bank}:payment:0000000000000000", "time").ToString()
+	requireNoError(t, err)
 	if len(lines) != 4 || !strings.HasPrefix(lines[1], `{"token":"`+paid.String()+`","time":"20`) || !strings.HasSuffix(lines[1],
-		`"payments":[{"key":"{bank}:payment:0000000000000000","from":"{bank}:from","to":"{bank}:to","amount":1,"memo":"café \"1\"","status":"ok"}],`+
+		`"payments":[{"key":"{bank}:payment:0000000000000000","from":"{bank}:from","to":"{bank}:to","amount":1,"memo":"café \"1\"","time_ms":`+recordTime+`,"status":"ok"}],`+
 			`"writes":[{"op":"set","key":"{bank}:from","value":"999999999"},{"op":"set","key":"{bank}:to","value":"1"}]}`) {
 		t.Errorf("cascade changes printed:\n%s", output)
 	}

@@ -22,7 +22,7 @@ var specs = []Spec{
 	newSingleKeySpec("account.get", 2, FlagReadOnly|FlagLedger),
 	newSingleKeySpec("account.freeze", 3, FlagWrite|FlagLedger),
 	newSingleKeySpec("cascade.import", -6, FlagWrite|FlagRepeatable|FlagLedger),
-	newSingleKeySpec("cascade.history", 9, FlagWrite|FlagRepeatable|FlagLedger),
+	newSingleKeySpec("cascade.history", -5, FlagWrite|FlagRepeatable|FlagLedger),
 	newSingleKeySpec("cascade.export", 3, FlagReadOnly|FlagKeyScan|FlagLedger),
 	newSingleKeySpec("statement", -2, FlagReadOnly|FlagElementRange|FlagLedger),
 	newSingleKeySpec("balance", 4, FlagReadOnly|FlagElementRange|FlagLedger),

@@ -13,16 +13,13 @@ const ConditionSubject = "condition: "
 
 // IsAtomicUnsupported reports whether message is the reply to ATOMIC of a shard, or a build, below format version 5.
 func IsAtomicUnsupported(message string) bool {
-	message = "ERR " + strings.TrimPrefix(message, "ERR ") // valkey-go removes this code.
+	message = RestoreGenericCode(message)
 	return strings.HasPrefix(message, AtomicUnsupportedText) || strings.HasPrefix(message, "ERR unknown command 'ATOMIC'")
 }
 
 // ParseIndex returns the N of a message that starts with "CODE index=N", and whether N counts conditions.
 func ParseIndex(message string) (index int, isCondition, ok bool) {
-	if strings.HasPrefix(message, "index=") {
-		message = "ERR " + message // valkey-go removes this code.
-	}
-	code, text, _ := strings.Cut(message, " ")
+	code, text, _ := strings.Cut(RestoreGenericCode(message), " ")
 	_, err := fmt.Sscanf(text, "index=%d", &index)
 	_, text, _ = strings.Cut(text, " ")
 	return index, Code(code) == Condition || strings.HasPrefix(text, ConditionSubject), err == nil

@@ -31,6 +31,7 @@ const (
 	Generic       Code = "ERR"
 	HoldEnded     Code = "HOLDENDED"
 	Immutable     Code = "IMMUTABLE"
+	Importing     Code = "IMPORTING"
 	Insufficient  Code = "INSUFFICIENT"
 	IOError       Code = "IOERR"
 	Loading       Code = "LOADING"
@@ -84,6 +85,7 @@ var outcomes = map[Code]Outcome{
 	BadToken: OutcomeRejected, Purged: OutcomeRejected, Split: OutcomeRejected, NoSession: OutcomeRejected,
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
 	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected, Channel: OutcomeRejected, Clock: OutcomeRejected,
+	Importing: OutcomeRejected,
 
 	ClusterDown: OutcomeRetryable, Loading: OutcomeRetryable, Moved: OutcomeRetryable,
 	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable, Unavailable: OutcomeRetryable,
@@ -101,6 +103,14 @@ var outcomes = map[Code]Outcome{
 func Parse(message string) Code {
 	code, _, _ := strings.Cut(message, " ")
 	return Code(code)
+}
+
+// RestoreGenericCode returns the reply from which valkey-go has made message. That library removes the code ERR.
+func RestoreGenericCode(message string) string {
+	if _, isKnown := outcomes[Parse(message)]; isKnown {
+		return message
+	}
+	return Generic.Sprintf("%s", message)
 }
 
 // IsDecline reports whether message is the stored decline of a payment.

@@ -21,9 +21,9 @@ func QualifyForResend(message string) string {
 }
 
 // causes maps each code that reports a lack of resources to its name in an UNCERTAIN reply.
-var causes = map[Code]string{DiskFull: "diskfull", OutOfMemory: "oom", IOError: "ioerr", Channel: "channel", Clock: "clock"}
+var causes = map[Code]string{DiskFull: "diskfull", OutOfMemory: "oom", IOError: "ioerr", Channel: "channel", Clock: "clock", Importing: "import"}
 
-// QualifyForWrite rewrites a write's DISKFULL, OOM, IOERR, CHANNEL or CLOCK as UNCERTAIN with that cause. It returns any other message unchanged.
+// QualifyForWrite rewrites a write's DISKFULL, OOM, IOERR, CHANNEL, CLOCK or IMPORTING as UNCERTAIN with that cause. It returns any other message unchanged.
 func QualifyForWrite(message string) string {
 	code, reason, _ := strings.Cut(message, " ")
 	cause, found := causes[Code(code)]

@@ -23,6 +23,8 @@ type Features struct {
 	HasSplits bool
 	// HasMonotonicHolds is true if no primary raises the hold horizon to the time of the voters' clocks.
 	HasMonotonicHolds bool
+	// HasImportBlocks is true if an account may be blocked until its import ends.
+	HasImportBlocks bool
 }
 
 // GetFeatures returns the features of a shard at version v.
@@ -31,6 +33,6 @@ func (v FormatVersion) GetFeatures() Features {
 	return Features{
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
 		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasAccounts: isVersion5, HasSplits: isVersion5,
-		HasMonotonicHolds: v >= FormatVersion6,
+		HasMonotonicHolds: v >= FormatVersion6, HasImportBlocks: v >= FormatVersion6,
 	}
 }

@@ -70,7 +70,7 @@ func (e *encoder) appendPayment(line []byte, payment *command.PaymentChange) []b
 	line = e.appendBytes(append(line, ','), "to", payment.To)
 	line = strconv.AppendInt(append(line, `,"amount":`...), payment.Amount, 10)
 	line = e.appendBytes(append(line, ','), "memo", payment.Memo)
-	if payment.Status == "imported" {
+	if payment.TimeMs != 0 && (payment.Status == "ok" || payment.Status == "sent" || payment.Status == "imported") {
 		line = strconv.AppendInt(append(line, `,"time_ms":`...), payment.TimeMs, 10)
 	}
 	if len(payment.Hold) > 0 {

@@ -11,7 +11,7 @@ import (
 // account is a balance with rules and a statement. Every payment rewrites it, so its
 // statement's parts stay encoded. With varint integers, and a size before each field of bytes:
 //
-//	value: kindAccount, flags (1 byte), balance, floor, currency,
+//	value: kindAccount, flags, balance, floor, currency,
 //	       [held, bucket count, first and last deadline], [gap, time and line count of an import], [page and time of a clock step], last time, page count, roots, tail bytes
 type account struct {
 	flags          accountFlags
@@ -24,7 +24,7 @@ type account struct {
 	buffer []byte
 }
 
-type accountFlags uint8
+type accountFlags uint16
 
 const (
 	flagFrozenDebit accountFlags = 1 << iota
@@ -37,6 +37,9 @@ const (
 	flagHasClockStep
 	// flagImported lasts until the first payment.
 	flagImported
+	// An import with payments sets these two until it has stored them all. They need format version 6, and a second byte.
+	flagBlocksDebits
+	flagBlocksCredits
 
 	freezeMask = flagFrozenDebit | flagFrozenCredit
 )
@@ -74,7 +77,7 @@ func (a *account) append(buffer []byte) []byte {
 	if head.stepPage > 0 {
 		flags |= flagHasClockStep
 	}
-	buffer = appendBytes(appendVarints(append(buffer, byte(flags)), a.balance, a.floor), a.currency)
+	buffer = appendBytes(appendVarints(binary.AppendUvarint(buffer, uint64(flags)), a.balance, a.floor), a.currency)
 	if flags&flagHasHolds != 0 {
 		buffer = appendVarints(buffer, a.holds.amount, a.holds.bucketCount, a.holds.firstDeadlineMs, a.holds.lastDeadlineMs)
 	}

@@ -54,7 +54,7 @@ func parseAccountSettings(options [][]byte) (settings accountSettings, err error
 
 func checkCurrency(code []byte) error {
 	if !IsCurrencyCode(code) {
-		return newReplyError("ERR CURRENCY %q is not 1 to %d printable ASCII characters without spaces", truncateForError(code), MaxCurrencySize)
+		return newReplyError("ERR the CURRENCY %q is not 1 to %d printable ASCII characters without spaces", truncateForError(code), MaxCurrencySize)
 	}
 	return nil
 }

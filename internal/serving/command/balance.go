@@ -112,6 +112,9 @@ func (o *transferOperands) isCoveredBy(payer *account) bool {
 }
 
 func (e *execution) checkAccountDebit(operands *transferOperands, payer *account) (paymentStatus, error) {
+	if payer.flags&flagBlocksDebits != 0 {
+		return paymentOK, ErrImporting
+	}
 	if payer.flags&flagFrozenDebit != 0 {
 		return paymentFrozenFrom, nil
 	}
@@ -137,6 +140,8 @@ func (e *execution) checkCredit(key, currency []byte, amount int64) (balance, pa
 	case !bytes.Equal(payee.getCurrency(), currency):
 		status = paymentOtherCurrency
 	case payee.account != nil && payee.account.flags&flagFrozenCredit != 0:
+		status = paymentFrozenTo
+	case payee.account != nil && payee.account.flags&flagBlocksCredits != 0: // A credit would close its history, and its channel cannot wait.
 		status = paymentFrozenTo
 	case payee.amount > math.MaxInt64-amount:
 		status = paymentOverflow

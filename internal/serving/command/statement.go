@@ -134,6 +134,9 @@ func runBalanceAt(e *execution, call *Call) error {
 	} else if timeMs > closedMs {
 		return newReplyError("STALE time_ms=%d is after applied_time_ms=%d, so the balance at that time can still change", timeMs, closedMs)
 	}
+	if e.payer.flags&flagBlocksCredits != 0 {
+		return replyError("STALE the import of the account's payments has not ended, so the balance at that time can still change")
+	}
 	line, isExpired, err := statement.findFirstLineAfter(timeMs)
 	result := e.payer.balance
 	if err == nil && line != nil {

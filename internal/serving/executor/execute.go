@@ -166,7 +166,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	case errors.Is(err, errFollowsRejection):
 		group.Stream.RefuseBurst()
 		group.addUnexecuted(request.call, ReasonFollowsRefusal)
-	case errors.As(err, new(*command.ChannelError)), errors.Is(err, command.ErrClockUnsynchronized): // Neither may hold up a stream that many clients share.
+	case errors.As(err, new(*command.ChannelError)), errors.Is(err, command.ErrClockUnsynchronized), errors.Is(err, command.ErrImporting): // None may hold up a stream that many clients share.
 		group.addFailure(NewFailure(request.call, err))
 	default:
 		group.Stream.RecordRejection()

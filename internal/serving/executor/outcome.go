@@ -47,6 +47,8 @@ const (
 	ReasonChannel Reason = "channel"
 	// ReasonClock has command.ErrClockUnsynchronized.
 	ReasonClock Reason = "clock"
+	// ReasonImport has command.ErrImporting.
+	ReasonImport Reason = "import"
 	// ReasonLimit has the error of a request that needs too much work or space.
 	ReasonLimit Reason = "limit"
 	// ReasonMemory has an error of package memorybudget.
@@ -84,6 +86,8 @@ func NewFailure(call *command.Call, err error) Failure {
 		failure.Reason = ReasonChannel
 	case errors.Is(err, command.ErrClockUnsynchronized):
 		failure.Reason = ReasonClock
+	case errors.Is(err, command.ErrImporting):
+		failure.Reason = ReasonImport
 	case errors.As(err, new(limitError)):
 		failure.Reason = ReasonLimit
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):

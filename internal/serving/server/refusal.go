@@ -34,6 +34,7 @@ var refusals = map[executor.Reason]refusal{
 	executor.ReasonDiskFull:       {label: "disk_full", code: errorcode.DiskFull},
 	executor.ReasonChannel:        {label: "channel", code: errorcode.Channel},
 	executor.ReasonClock:          {label: "clock", code: errorcode.Clock},
+	executor.ReasonImport:         {label: "import", code: errorcode.Importing},
 	executor.ReasonLimit:          {label: "read_size", code: errorcode.OutOfMemory},
 	executor.ReasonMemory:         {label: "memory", code: errorcode.OutOfMemory},
 	executor.ReasonStorage:        {label: "storage", code: errorcode.IOError},

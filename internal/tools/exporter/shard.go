@@ -177,6 +177,7 @@ func (s *shardExport) addScannedPayment(fields []string, pending []ledgerfile.Pa
 	sequence, sequenceErr := strconv.ParseUint(fields[sequenceIndex], 10, 64)
 	payment := ledgerfile.Payment{
 		Key: fields[ledgerfile.PaymentKey], From: fields[ledgerfile.PaymentFrom], To: fields[ledgerfile.PaymentTo], Amount: amount, TimeMs: timeMs, Memo: fields[ledgerfile.PaymentMemo], Status: "ok",
+		Sequence: int64(sequence),
 	}
 	switch err := errors.Join(amountErr, timeErr, sequenceErr); {
 	case err != nil || sequence > uint64(s.scanStart.Sequence):
@@ -276,12 +277,13 @@ func (s *shardExport) applyChange(change client.Change) bool {
 	}
 	for _, step := range change.Payments {
 		payment := ledgerfile.Payment{Key: step.Key, From: step.From, To: step.To, Amount: step.Amount, TimeMs: cmp.Or(step.TimeMs, change.Time.UnixMilli()), Memo: step.Memo, Status: "ok"}
+		payment.Sequence = int64(change.Token.Sequence)
 		debit, isDebited := s.debits[step.Key]
 		switch isNew := change.Token.Sequence > s.scanStart.Sequence; {
 		case step.Status == "reversed":
 			return false
 		case step.Status == "credited" && isDebited:
-			payment.TimeMs = debit.TimeMs
+			payment.TimeMs, payment.Sequence = debit.TimeMs, debit.Sequence
 			s.addPayment(payment)
 			delete(s.debits, step.Key)
 		case step.Status == "credited":

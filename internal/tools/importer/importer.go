@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/big"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/tools/exporter"
 	"example.com/cascade/internal/tools/ledgerfile"
 )
 
@@ -23,19 +24,23 @@ type Options struct {
 	AccountsPath, PaymentsPath string
 	// AccountKeyTemplate and PaymentKeyTemplate build keys from $id, the key of a row, and for a payment also from $from.
 	AccountKeyTemplate, PaymentKeyTemplate string
-	// AccountHeaders, PaymentHeaders and Encoding are those of ledgerfile.Dialect.
+	// AccountHeaders, PaymentHeaders, Encoding and Backslash are those of ledgerfile.Dialect.
 	AccountHeaders, PaymentHeaders map[string]string
 	Encoding                       encoding.Encoding
+	Backslash                      string
 	Numbers                        ledgerfile.NumberFormat
 	Times                          ledgerfile.TimeFormat
 	DefaultCurrency                string
 
 	// SkipsInvalid imports the other rows of files that have invalid ones. ReplacesBalances changes accounts that an earlier import has set.
 	SkipsInvalid, ReplacesBalances bool
+	// AmendsHistory adds payments to accounts whose import has ended. IsVerbatim accepts keys and currencies that look like mistakes.
+	AmendsHistory, IsVerbatim bool
 	// Connect is called once the files are checked. If it is nil, they are only checked.
 	Connect func(context.Context) (*client.Client, error)
 
-	// OnProgress and OnRejection are called one at a time.
+	// These are called one at a time. OnColumns may be nil, and is that of ledgerfile.Dialect.
+	OnColumns   func(path string, used, ignored []string)
 	OnProgress  func(stage string, done, total int64)
 	OnRejection func(Rejection)
 }
@@ -80,6 +85,13 @@ func (r *Report) addPayment(currency string, amount int64) {
 	total.PaidAmount.Add(total.PaidAmount, big.NewInt(amount))
 }
 
+func (r *Report) countPayments() (count int64) {
+	for _, total := range r.Totals {
+		count += total.PaymentCount
+	}
+	return count
+}
+
 type importer struct {
 	Options
 	startedAt    time.Time
@@ -90,18 +102,32 @@ type importer struct {
 	// repeatedLines holds the lines of the payments whose key an earlier one has.
 	repeatedLines map[int]bool
 	isUnsorted    bool
-	cluster       *client.Client
+	// movedCount counts the payments with effectMoved, and unknownEffectLine is the first with effectUnknown, or 0.
+	movedCount, unknownEffectLine int
+	// manifest is nil unless the files are an export.
+	manifest *exporter.Manifest
+	// firstInfos describes each file at its first pass.
+	firstInfos map[string]fs.FileInfo
+	cluster    *client.Client
 
 	// mutex guards the rest while lanes run.
 	mutex     sync.Mutex
 	report    Report
 	doneCount int64
+	// refusedLines holds the lines of the payments that the cluster would refuse.
+	refusedLines map[int]bool
+}
+
+func newImporter(options Options) *importer {
+	return &importer{
+		Options: options, startedAt: time.Now(), accountsByID: map[string]*account{}, currencies: map[string]string{}, repeatedLines: map[int]bool{},
+		firstInfos: map[string]fs.FileInfo{}, report: Report{Totals: map[string]*Total{}}, refusedLines: map[int]bool{},
+	}
 }
 
 // Run imports the files. It fails if a row was invalid and not skipped, if one was refused, or if the stored totals differ.
 func Run(ctx context.Context, options Options) (Report, error) {
-	i := &importer{Options: options, startedAt: time.Now(), accountsByID: map[string]*account{}, repeatedLines: map[int]bool{}, currencies: map[string]string{}}
-	i.report.Totals = map[string]*Total{}
+	i := newImporter(options)
 	if !strings.Contains(options.AccountKeyTemplate, "$id") || !strings.Contains(options.PaymentKeyTemplate, "$id") {
 		return i.report, errors.New("--account-key and --payment-key must contain $id; put them in single quotes")
 	}
@@ -113,8 +139,11 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	}
 	switch {
 	case err != nil:
+	case i.unknownEffectLine > 0:
+		err = fmt.Errorf("invalid_row_count=%d, so nothing was imported; correct those rows. The balances before a payment follow from its accounts, amount, time and status, "+
+			"so --skip-invalid cannot leave out a row without them, such as line=%d of file=%s", i.report.InvalidRowCount, i.unknownEffectLine, options.PaymentsPath)
 	case i.report.InvalidRowCount > 0 && !options.SkipsInvalid:
-		// A payment cannot be added before later ones, and its absence shifts the balances of the earlier ones.
+		// A payment cannot be added before later ones.
 		err = fmt.Errorf("invalid_row_count=%d, so nothing was imported; correct those rows, or leave them out with --skip-invalid", i.report.InvalidRowCount)
 	case len(i.accounts) == 0:
 		err = fmt.Errorf("file=%s has no valid row", options.AccountsPath)
@@ -129,9 +158,15 @@ func (i *importer) sendFiles(ctx context.Context) (err error) {
 		return err
 	}
 	defer i.cluster.Close()
-	for _, runStage := range []func(context.Context) error{i.sendAccounts, i.sendPayments, i.checkTotals} {
+	stages := []func(context.Context) error{i.sendAccounts, i.checkTotals}
+	if i.PaymentsPath != "" {
+		stages = []func(context.Context) error{i.sendAccounts, i.preparePayments, i.sendPayments, i.checkTotals, i.unblockAccounts}
+	}
+	for _, runStage := range stages {
 		i.doneCount = 0
-		if err := runStage(ctx); err != nil {
+		if err := runStage(ctx); err != nil && i.PaymentsPath != "" && i.report.NewRowCount > 0 {
+			return fmt.Errorf("%w\nthe new accounts take no payment until a run of this import ends", err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -143,12 +178,13 @@ func (i *importer) sendFiles(ctx context.Context) (err error) {
 
 // finishRow counts a row whose status is "ok" or "duplicate", unless it has a refusal.
 func (i *importer) finishRow(stage string, rowCount int64, status string, refusal Rejection) {
+	if refusal.Reason != "" {
+		i.addRefusal(refusal)
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	switch {
 	case refusal.Reason != "":
-		i.report.RefusedRowCount++
-		i.OnRejection(refusal)
 	case status == "ok":
 		i.report.NewRowCount++
 	case status == "duplicate":
@@ -159,8 +195,11 @@ func (i *importer) finishRow(stage string, rowCount int64, status string, refusa
 	}
 }
 
-func (a *account) buildCommand() []string {
-	return []string{"CASCADE.IMPORT", a.Key, a.Currency, strconv.FormatInt(a.Floor, 10), a.Frozen, strconv.FormatInt(a.Balance, 10)}
+func (i *importer) addRefusal(refusal Rejection) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.report.RefusedRowCount++
+	i.OnRejection(refusal)
 }
 
 // parseImportReply returns the zero values after an error.
@@ -172,17 +211,29 @@ func parseImportReply(reply client.Reply) (status string, lineCount int64) {
 	return status, lineCount
 }
 
+// listBlockOptions returns the option of CASCADE.IMPORT that keeps payments from an account until its history is complete.
+func (i *importer) listBlockOptions() []string {
+	switch {
+	case i.PaymentsPath == "":
+		return nil
+	case i.AmendsHistory:
+		return []string{"REBLOCK"}
+	default:
+		return []string{"BLOCK"}
+	}
+}
+
 func (i *importer) sendAccounts(ctx context.Context) error {
-	return runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
+	options := i.listBlockOptions()
+	if i.ReplacesBalances {
+		options = append(options, "REPLACE")
+	}
+	err := runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
 		for _, next := range i.accounts {
-			command := next.buildCommand()
-			if i.ReplacesBalances {
-				command = append(command, "REPLACE")
-			}
-			send(request{command, func(reply client.Reply) {
+			send(request{next.buildCommand(true, options...), func(reply client.Reply) {
 				status, _ := parseImportReply(reply)
 				refusal := getRefusal(reply.Error())
-				if next.isRejected = refusal != ""; strings.Contains(refusal, "imported before") {
+				if next.isRejected, next.isNew = refusal != "", status == "ok" && !i.ReplacesBalances; strings.Contains(refusal, "imported before") {
 					refusal += "; --replace-balances changes it"
 				}
 				i.finishRow("importing accounts", int64(len(i.accounts)), status, Rejection{i.AccountsPath, next.line, refusal})
@@ -190,58 +241,33 @@ func (i *importer) sendAccounts(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-// sentPayment collects the replies of a payment's two sides, under importer.mutex.
-type sentPayment struct {
-	replyCount     int
-	status, reason string
-}
-
-func (i *importer) sendPayments(ctx context.Context) error {
-	var rowCount int64
-	for _, total := range i.report.Totals {
-		rowCount += total.PaymentCount
-	}
-	if rowCount == 0 {
-		return nil
-	}
-	err := runLanes(ctx, i.cluster, func(ctx context.Context, send func(request)) error {
-		return i.visitPayments(ctx, func(next payment) {
-			next.from.historyBalance -= next.amount
-			next.to.historyBalance += next.amount
-			sent, amount, timeMs := new(sentPayment), strconv.FormatInt(next.amount, 10), strconv.FormatInt(next.timeMs, 10)
-			for _, side := range []*account{next.from, next.to} {
-				if side.isRejected {
-					i.finishSide(sent, next.line, rowCount, "", fmt.Sprintf("account=%q was refused", side.Key))
-					continue
-				}
-				send(request{[]string{"CASCADE.HISTORY", side.Key, next.key, next.from.Key, next.to.Key, amount, timeMs, strconv.FormatInt(side.historyBalance, 10), next.memo}, func(reply client.Reply) {
-					status, err := reply.ToString()
-					if err != nil {
-						i.finishSide(sent, next.line, rowCount, "", fmt.Sprintf("account=%q: %s", side.Key, getRefusal(err)))
-						return
-					}
-					side.storedLineCount++
-					i.finishSide(sent, next.line, rowCount, status, "")
-				}})
-			}
-		})
-	})
-	if err == nil && i.doneCount != rowCount {
-		err = fmt.Errorf("file=%s has changed during the import: it had payment_count=%d, and now has %d", i.PaymentsPath, rowCount, i.doneCount)
+	if err == nil && i.report.RefusedRowCount > 0 && i.PaymentsPath != "" && !i.SkipsInvalid { // Their payments could not be added later.
+		return fmt.Errorf("the cluster has refused account_count=%d, so no payment was imported; correct those rows, or leave them and their payments out with --skip-invalid", i.report.RefusedRowCount)
 	}
 	return err
 }
 
-func (i *importer) finishSide(sent *sentPayment, line int, rowCount int64, status, reason string) {
-	i.mutex.Lock()
-	sent.status, sent.reason = max(sent.status, status), max(sent.reason, reason) // "ok" outranks "duplicate".
-	sent.replyCount++
-	isComplete := sent.replyCount == 2
-	if i.mutex.Unlock(); isComplete {
-		i.finishRow("importing payments", rowCount, sent.status, Rejection{i.PaymentsPath, line, sent.reason})
+// unblockAccounts lets all accounts take credits before any may pay, so that no payment that has waited for its payer is declined for its payee.
+func (i *importer) unblockAccounts(ctx context.Context) error {
+	options := []string{"UNBLOCKCREDITS", "UNBLOCK"}
+	for _, option := range options {
+		err := runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
+			for _, next := range i.accounts {
+				if next.isRejected {
+					i.finishRow("unblocking accounts", int64(len(options)*len(i.accounts)), "", Rejection{})
+					continue
+				}
+				send(request{next.buildCommand(false, option), func(reply client.Reply) {
+					i.finishRow("unblocking accounts", int64(len(options)*len(i.accounts)), "", Rejection{i.AccountsPath, next.line, getRefusal(reply.Error())})
+				}})
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // checkTotals reads every accepted account back: its balance, and that it has at least the lines that were sent.
@@ -270,7 +296,7 @@ func (i *importer) checkTotals(ctx context.Context) error {
 				stored := i.report.Totals[next.Currency].StoredBalance
 				stored.Add(stored, big.NewInt(balance))
 			}})
-			send(request{next.buildCommand(), func(reply client.Reply) {
+			send(request{next.buildCommand(false, i.listBlockOptions()...), func(reply client.Reply) {
 				status, lineCount := parseImportReply(reply)
 				i.mutex.Lock()
 				check(next, status == "duplicate" && lineCount >= next.storedLineCount, "line_count=%d error=%v, expected %d", lineCount, reply.Error(), next.storedLineCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -90,6 +91,10 @@ func sendBatch(ctx context.Context, cluster *client.Client, batch []request) err
 			switch err := reply.Error(); {
 			case errors.Is(err, client.ErrOverloaded) && stalledCount < maxStalledCount:
 				refused = append(refused, batch[index])
+			case err != nil && isVersionRefusal(err):
+				return fmt.Errorf("account=%q: %w; this import needs nodes of release 0.6.0, and with payments format version 6", commands[index][1], err)
+			case err != nil && errorcode.Parse(err.Error()) == errorcode.NoPermission:
+				return fmt.Errorf("%w; an import needs a --user whose role may write", err)
 			case err != nil && getRefusal(err) == "":
 				return fmt.Errorf("account=%q: %w; run the same command again to resume", commands[index][1], err)
 			default:
@@ -107,14 +112,22 @@ func sendBatch(ctx context.Context, cluster *client.Client, batch []request) err
 	return nil // runLanes reports the cause of ctx.
 }
 
+// isVersionRefusal recognizes a shard that cannot take any row. A node of 0.5.0 takes KEEP for a malformed floor or freeze.
+func isVersionRefusal(err error) bool {
+	refusal := getRefusal(err)
+	return strings.HasPrefix(refusal, "ERR 'cascade.") || strings.HasPrefix(refusal, "ERR unknown command") || strings.HasPrefix(refusal, "ERR wrong number of arguments") ||
+		refusal == "ERR syntax error" || refusal == "ERR value is not an integer or out of range" || strings.HasPrefix(refusal, "ERR ACCOUNT.FREEZE takes")
+}
+
 // getRefusal returns the message of an error that concerns only its row, or "".
 func getRefusal(err error) string {
 	reply, isReply := errors.AsType[*valkey.ValkeyError](err)
 	if !isReply || reply.IsNil() {
 		return ""
 	}
-	if outcome := errorcode.Classify(reply.Error()); outcome == errorcode.OutcomeFailed || outcome == errorcode.OutcomeFinal {
-		return reply.Error()
+	message := errorcode.RestoreGenericCode(reply.Error())
+	if outcome := errorcode.Classify(message); outcome == errorcode.OutcomeFailed || outcome == errorcode.OutcomeFinal {
+		return message
 	}
 	return ""
 }

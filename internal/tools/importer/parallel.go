@@ -8,14 +8,14 @@ import (
 	"example.com/cascade/internal/tools/ledgerfile"
 )
 
-// parsedRow is a row of a file, with its value unless Err is set.
+// parsedRow is a row of a file, with its value.
 type parsedRow[T any] struct {
 	ledgerfile.Row
 	value T
 }
 
 // parseRows yields rows in their order. It reads them on another goroutine, and calls parse on several.
-func parseRows[T any](rows iter.Seq2[ledgerfile.Row, error], parse func(ledgerfile.Row) (T, error)) iter.Seq2[*parsedRow[T], error] {
+func parseRows[T any](rows iter.Seq2[ledgerfile.Row, error], parse func(ledgerfile.Row) T) iter.Seq2[*parsedRow[T], error] {
 	const chunkSize = 1024
 	return func(yield func(*parsedRow[T], error) bool) {
 		chunks, stop := make(chan chan []parsedRow[T], runtime.GOMAXPROCS(0)), make(chan struct{})
@@ -54,11 +54,9 @@ func parseRows[T any](rows iter.Seq2[ledgerfile.Row, error], parse func(ledgerfi
 	}
 }
 
-func parseChunk[T any](chunk []parsedRow[T], parse func(ledgerfile.Row) (T, error), result chan<- []parsedRow[T]) {
+func parseChunk[T any](chunk []parsedRow[T], parse func(ledgerfile.Row) T, result chan<- []parsedRow[T]) {
 	for index := range chunk {
-		if row := &chunk[index]; row.Err == nil {
-			row.value, row.Err = parse(row.Row)
-		}
+		chunk[index].value = parse(chunk[index].Row)
 	}
 	result <- chunk
 }

@@ -3,33 +3,33 @@ package ledgerfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/base64"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"github.com/segmentio/encoding/json"
+	"golang.org/x/text/currency"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-const (
-	// maxTitleLineCount lines may precede the header of a CSV file.
-	maxTitleLineCount = 20
-	maxLineSize       = 1 << 20
-	delimiters        = ",;\t|"
-)
+// maxRowSize limits a line, and a row of several lines.
+const maxRowSize = 1 << 20
 
-// decorationPattern matches a row without data: an empty one, and the rule and the row count that psql prints.
-var decorationPattern = regexp.MustCompile(`^(-+(\+-+)*|\(\d+ rows?\)|\\\.|\x1a)?$`)
+// ErrEmpty is the error of a file without a header or a row.
+var ErrEmpty = errors.New("it is empty")
+
+// The values of Dialect.Backslash.
+const (
+	BackslashLiteral = "literal"
+	BackslashEscape  = "escape"
+)
 
 // Dialect says how to read a file.
 type Dialect struct {
@@ -37,6 +37,12 @@ type Dialect struct {
 	Encoding encoding.Encoding
 	// Headers maps the name of a column to its header in the file. An empty header ignores the column.
 	Headers map[string]string
+	// Backslash says what that character means in CSV. If it is empty, a text with both readings is invalid.
+	Backslash string
+	// DefaultCurrency is that of a file without the column currency. An ignored column that names another one is an error.
+	DefaultCurrency string
+	// OnColumns, unless it is nil, gets the first header's NAME=HEADER of each column that is read, and the other headers.
+	OnColumns func(used, ignored []string)
 }
 
 // Row is one record. Fields is indexed like the schema, and is reused.
@@ -46,7 +52,14 @@ type Row struct {
 	Fields []string
 	// Err says why this row is invalid. Later ones can still be read.
 	Err error
+	// IsMalformed says that Err concerns the structure of the row, so that none of Fields is known.
+	IsMalformed bool
+	// columnMask has a bit for each column that the row has.
+	columnMask uint
 }
+
+// HasColumn distinguishes an empty field from a column that the file lacks.
+func (r Row) HasColumn(index int) bool { return r.columnMask&(1<<index) != 0 }
 
 // ReadRows yields the rows of a CSV or JSON lines file. An error ends it.
 func ReadRows(input io.Reader, schema Schema, dialect Dialect) iter.Seq2[Row, error] {
@@ -55,8 +68,8 @@ func ReadRows(input io.Reader, schema Schema, dialect Dialect) iter.Seq2[Row, er
 		if dialect.Encoding != nil {
 			fallback = dialect.Encoding.NewDecoder()
 		}
-		r := &reader{schema: schema, dialect: dialect, input: bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(fallback)), maxLineSize)}
-		r.fields = make([]string, len(schema))
+		r := &reader{schema: schema, dialect: dialect, input: bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(fallback)), maxRowSize)}
+		r.fields, r.lineEnd, r.base64Index = make([]string, len(schema)), '\n', schema.findColumn("base64")
 		if err := r.readAll(func(row Row) bool { return yield(row, nil) }); err != nil {
 			yield(Row{}, err)
 		}
@@ -64,9 +77,11 @@ func ReadRows(input io.Reader, schema Schema, dialect Dialect) iter.Seq2[Row, er
 }
 
 type reader struct {
-	schema  Schema
-	dialect Dialect
-	input   *bufio.Reader
+	schema      Schema
+	dialect     Dialect
+	input       *bufio.Reader
+	lineEnd     byte
+	base64Index int
 	// lineCount is the number of lines that readLine has returned.
 	lineCount int
 	fields    []string
@@ -74,9 +89,9 @@ type reader struct {
 
 func (r *reader) readAll(yield func(Row) bool) error {
 	const previewSize = 4 << 10
-	start, _ := r.input.Peek(previewSize)                                            // The next read reports an error.
-	if bytes.Contains(start, []byte("\r")) && !bytes.Contains(start, []byte("\n")) { // A spreadsheet on macOS can end lines so.
-		r.input = bufio.NewReaderSize(newlineReader{r.input}, maxLineSize)
+	start, _ := r.input.Peek(previewSize) // The next read reports an error.
+	if firstLine, _, _ := bytes.Cut(start, []byte("\n")); bytes.Contains(bytes.TrimRight(firstLine, "\r"), []byte("\r")) {
+		r.lineEnd = '\r' // A spreadsheet on macOS can end lines so.
 	}
 	switch text := bytes.TrimSpace(start); {
 	case bytes.HasPrefix(start, []byte("PK\x03\x04")), bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0")), bytes.HasPrefix(start, []byte("\x1f\x8b")):
@@ -86,215 +101,130 @@ func (r *reader) readAll(yield func(Row) bool) error {
 	case bytes.HasPrefix(text, []byte("{")):
 		return r.readObjects(yield)
 	default:
-		return r.readTable(yield)
+		return (&tableReader{reader: r}).readRows(yield)
 	}
 }
 
-// newlineReader replaces each CR by LF.
-type newlineReader struct{ io.Reader }
-
-func (r newlineReader) Read(buffer []byte) (int, error) {
-	size, err := r.Reader.Read(buffer)
-	copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("\r"), []byte("\n")))
-	return size, err
-}
-
-// readLine returns io.EOF only after the last line.
+// readLine returns a line with its end, and io.EOF only after the last one.
 func (r *reader) readLine() ([]byte, error) {
-	line, err := r.input.ReadSlice('\n')
+	line, err := r.input.ReadSlice(r.lineEnd)
+	if len(line) == 0 {
+		return nil, err
+	}
 	if r.lineCount++; errors.Is(err, bufio.ErrBufferFull) {
-		return nil, fmt.Errorf("line=%d is longer than %d bytes", r.lineCount, maxLineSize)
-	} else if errors.Is(err, io.EOF) && len(line) > 0 {
+		return nil, fmt.Errorf("line=%d is longer than %d bytes", r.lineCount, maxRowSize)
+	} else if errors.Is(err, io.EOF) {
 		return line, nil
 	}
 	return line, err
 }
 
-// findColumns returns the position in headers of each column, or -1, and the required columns that are missing.
-func (r *reader) findColumns(headers []string) (positions []int, missing []string, err error) {
-	normalized := make([]string, len(headers))
-	for position, header := range headers {
-		normalized[position] = normalizeHeader(header)
-	}
-	for _, column := range r.schema {
-		candidates, position := append([]string{column.Name}, column.aliases...), -1
-		header, isMapped := r.dialect.Headers[column.Name]
-		if isMapped {
-			candidates = []string{normalizeHeader(header)}
-		}
-		for index := 0; index < len(candidates) && position < 0 && candidates[index] != ""; index++ {
-			if position = slices.Index(normalized, candidates[index]); position >= 0 && slices.Contains(normalized[position+1:], candidates[index]) {
-				err = fmt.Errorf("two columns have the header=%q", headers[position])
-			}
-		}
-		if positions = append(positions, position); position < 0 && (column.isRequired || header != "") {
-			missing = append(missing, column.Name)
-		}
-	}
-	return positions, missing, err
+// layout maps the headers of a table, or the member names of an object, to a schema.
+type layout struct {
+	headers []string
+	// positions holds the index in headers of each column, or -1.
+	positions  []int
+	columnMask uint
+	// missing names the required columns that are absent.
+	missing []string
+	// currencyCandidates holds the indexes of the ignored headers, if Dialect.DefaultCurrency applies to all rows.
+	currencyCandidates []int
 }
 
-func newTableReader(input io.Reader, delimiter rune) *csv.Reader {
-	table := csv.NewReader(input)
-	table.Comma, table.FieldsPerRecord, table.ReuseRecord = delimiter, -1, true
-	return table
-}
-
-// findHeader reads up to the first line that has all required columns with one of the delimiters.
-func (r *reader) findHeader() (delimiter rune, headers []string, positions []int, err error) {
-	var closest, closestMissing []string
-	for r.lineCount <= maxTitleLineCount {
-		line, err := r.readLine()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return 0, nil, nil, err
-		}
-		for _, delimiter := range delimiters {
-			table := newTableReader(bytes.NewReader(line), delimiter)
-			table.LazyQuotes = true
-			headers, _ := table.Read() // A title need not be valid.
-			positions, missing, err := r.findColumns(headers)
-			if len(missing) == 0 {
-				return delimiter, headers, positions, err
-			}
-			if closestMissing == nil || len(missing) < len(closestMissing) {
-				closest, closestMissing = headers, missing
-			}
-		}
-	}
-	if closestMissing == nil {
-		return 0, nil, nil, errors.New("it is empty")
-	}
-	return 0, nil, nil, fmt.Errorf("no line is a header with all columns: headers=%.40q lack %q; add a header, or name a column with --account-column or --payment-column NAME=HEADER", closest, closestMissing)
-}
-
-func (r *reader) readTable(yield func(Row) bool) error {
-	delimiter, headers, positions, err := r.findHeader()
-	if err != nil {
-		return err
-	}
-	// A header that is padded with spaces shows that the fields are, and so the memos too.
-	isPadded := slices.ContainsFunc(headers, func(header string) bool { return header != strings.TrimSpace(header) })
-	table, isBlank := newTableReader(r.input, delimiter), func(field string) bool { return strings.TrimSpace(field) == "" }
-	table.TrimLeadingSpace = isPadded && delimiter != '\t'
-	for {
-		record, err := table.Read()
-		if parseErr, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
-			if !yield(Row{Line: r.lineCount + parseErr.StartLine, Err: fmt.Errorf("%w; quote the field, and double each quote in it", parseErr.Err)}) {
-				return nil
-			}
-			continue
-		} else if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		fieldCount := len(record)
-		for len(record) > 1 && isBlank(record[len(record)-1]) {
-			record = record[:len(record)-1]
-		}
-		if len(record) == 1 && decorationPattern.MatchString(strings.TrimSpace(record[0])) || isSameHeader(record, headers) {
-			continue
-		}
-		line, _ := table.FieldPos(0)
-		row := Row{Line: r.lineCount + line, Fields: r.fields}
-		for index, position := range positions {
-			if r.fields[index] = ""; position >= 0 && position < len(record) && record[position] != `\N` {
-				r.fields[index] = record[position]
-			}
-			if isPadded || r.schema[index].Name != "memo" {
-				r.fields[index] = strings.TrimSpace(r.fields[index])
-			}
-			if r.schema[index].isText {
-				r.fields[index] = unescapeFormula(r.fields[index])
-			}
-		}
-		// An empty extra field may be the end of a row whose amount has an unquoted comma.
-		if row.Err = r.decodeTexts(); fieldCount > len(headers) {
-			row.Err = fmt.Errorf("it has field_count=%d, and the header has %d; quote a field that contains %q", fieldCount, len(headers), delimiter)
-		} else if slices.ContainsFunc(headers[fieldCount:], func(header string) bool { return !isBlank(header) }) {
-			row.Err = fmt.Errorf("it has field_count=%d, and the header has %d; the row or the file may be truncated", fieldCount, len(headers))
-		}
-		if !yield(row) {
-			return nil
-		}
-	}
-}
-
-// isSameHeader recognizes the header of a further page or of an appended file.
-func isSameHeader(record, headers []string) bool {
-	return len(record) > 1 && len(record) <= len(headers) && slices.EqualFunc(record, headers[:len(record)], func(field, header string) bool {
-		return strings.TrimSpace(strings.TrimPrefix(field, "\ufeff")) == strings.TrimSpace(header)
-	})
-}
-
-func (r *reader) decodeTexts() error {
-	flag := r.fields[len(r.fields)-1]
+// findLayout returns an error if a column has two readings.
+func (r *reader) findLayout(headers []string) (found layout, err error) {
+	found.headers = headers
 	for index, column := range r.schema {
-		if !utf8.ValidString(r.fields[index]) {
-			return fmt.Errorf("%s=%.80q is not UTF-8; pass the file's --encoding, such as windows-1252", column.Name, r.fields[index])
+		candidates, position := append([]string{normalizeHeader(column.Name)}, column.aliases...), -1
+		mapped, isMapped := r.dialect.Headers[column.Name]
+		if isMapped {
+			candidates = []string{normalizeHeader(mapped)}
 		}
-		if column.isText && strings.EqualFold(flag, "true") {
-			decoded, err := base64.StdEncoding.DecodeString(r.fields[index])
-			if r.fields[index] = string(decoded); err != nil {
-				return fmt.Errorf("%s is not base64: %w", column.Name, err)
+		for next, header := range headers {
+			switch normalized := normalizeHeader(header); {
+			case normalized == "" || !slices.Contains(candidates, normalized) || !isMapped && r.isMappedHeader(normalized):
+			case position < 0:
+				position, found.columnMask = next, found.columnMask|1<<index
+			case normalized == normalizeHeader(headers[position]):
+				err = fmt.Errorf("two columns have the header=%q", header)
+			default:
+				err = fmt.Errorf("column=%s may be header=%q or header=%q; choose one with --account-column or --payment-column %[1]s=HEADER", column.Name, headers[position], header)
 			}
 		}
+		if found.positions = append(found.positions, position); position < 0 && (column.isRequired || mapped != "") {
+			found.missing = append(found.missing, column.Name)
+		}
+	}
+	if _, isMapped := r.dialect.Headers["currency"]; r.dialect.DefaultCurrency != "" && !isMapped && found.positions[r.schema.findColumn("currency")] < 0 {
+		found.currencyCandidates = found.listIgnored()
+	}
+	return found, err
+}
+
+func (r *reader) isMappedHeader(normalized string) bool {
+	for _, header := range r.dialect.Headers {
+		if normalizeHeader(header) == normalized {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *layout) listIgnored() (positions []int) {
+	for position := range l.headers {
+		if !slices.Contains(l.positions, position) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// reportLayout calls Dialect.OnColumns, the first time.
+func (r *reader) reportLayout(found *layout) {
+	if r.dialect.OnColumns == nil {
+		return
+	}
+	var used, ignored []string
+	for index, position := range found.positions {
+		if position >= 0 {
+			used = append(used, r.schema[index].Name+"="+strings.TrimSpace(found.headers[position]))
+		}
+	}
+	for _, position := range found.listIgnored() {
+		if header := strings.TrimSpace(found.headers[position]); header != "" {
+			ignored = append(ignored, header)
+		}
+	}
+	r.dialect.OnColumns(used, ignored)
+	r.dialect.OnColumns = nil
+}
+
+// checkIgnoredCurrency refuses a file whose currencies may be under an unknown header.
+func (r *reader) checkIgnoredCurrency(header, text string) error {
+	const codeSize = 3
+	if text = strings.Trim(text, `" `); len(text) != codeSize || text == r.dialect.DefaultCurrency {
+		return nil
+	}
+	if unit, err := currency.ParseISO(text); err == nil && unit.String() == text {
+		return fmt.Errorf("line=%d has %s under header=%q, against --currency=%s; pass --account-column currency=HEADER if that is the currency, or --account-column currency= if not",
+			r.lineCount, text, header, r.dialect.DefaultCurrency)
 	}
 	return nil
 }
 
-func (r *reader) readObjects(yield func(Row) bool) error {
-	var (
-		object    = map[string]json.RawMessage{}
-		names     []string
-		positions []int
-	)
-	for {
-		line, err := r.readLine()
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		case len(bytes.TrimSpace(line)) == 0:
-			continue
-		}
-		row := Row{Line: r.lineCount, Fields: r.fields}
-		if clear(object); !utf8.Valid(line) {
-			row.Err = errors.New("it is not UTF-8; pass the file's --encoding, such as windows-1252")
-		} else if _, err := json.Parse(line, &object, json.DontCopyRawMessage); err != nil || !json.Valid(line) {
-			row.Err = errors.New("it is not one JSON object")
-		} else if len(object) != len(names) || slices.ContainsFunc(names, func(name string) bool { return object[name] == nil }) {
-			var missing []string
-			names = slices.Sorted(maps.Keys(object))
-			if positions, missing, row.Err = r.findColumns(names); len(missing) > 0 {
-				row.Err = fmt.Errorf("its fields=%.40q lack %q; name a field with --account-column or --payment-column NAME=FIELD", names, missing)
+func (r *reader) decodeTexts() (firstErr error) {
+	isBase64 := strings.EqualFold(r.fields[r.base64Index], "true")
+	for index, column := range r.schema {
+		var err error
+		if !utf8.ValidString(r.fields[index]) {
+			err = fmt.Errorf("%s=%.80q is not UTF-8; pass the file's --encoding, such as windows-1252", column.Name, r.fields[index])
+		} else if column.isText && isBase64 {
+			decoded, decodeErr := base64.StdEncoding.DecodeString(r.fields[index])
+			if r.fields[index] = string(decoded); decodeErr != nil {
+				err = fmt.Errorf("%s is not base64: %w", column.Name, decodeErr)
 			}
 		}
-		if row.Err == nil {
-			row.Err = r.copyFields(object, names, positions)
-		} else {
-			names = []string{""}
-		}
-		if !yield(row) {
-			return nil
-		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-}
-
-// copyFields keeps the text of a number, which may exceed the precision of a float.
-func (r *reader) copyFields(object map[string]json.RawMessage, names []string, positions []int) error {
-	for index, position := range positions {
-		if r.fields[index] = ""; position < 0 {
-			continue
-		}
-		if value := object[names[position]]; value[0] != '"' && value[0] != 'n' {
-			r.fields[index] = string(value)
-		} else if err := json.Unmarshal(value, &r.fields[index]); err != nil {
-			return err
-		}
-	}
-	return r.decodeTexts()
+	return firstErr
 }

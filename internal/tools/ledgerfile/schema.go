@@ -24,6 +24,8 @@ type Payment struct {
 	Memo           string
 	// Status is "ok", or "pending" for an amount that is in neither balance.
 	Status string
+	// Sequence is that of the debit in the log of the payer's shard.
+	Sequence int64
 }
 
 // Column is a field of a file.
@@ -38,7 +40,7 @@ type Column struct {
 	isInputOnly bool
 }
 
-// Schema is the columns of a file. Its last one says whether the texts of a row are in base64.
+// Schema is the columns of a file. Its column base64 says whether the texts of a row are in base64.
 type Schema []Column
 
 // The indexes of the fields of a row.
@@ -60,16 +62,18 @@ const (
 	PaymentMemo
 	PaymentStatus
 	PaymentCurrency
+	paymentBase64
+	PaymentSequence
 )
 
 // The schemas of the two files.
 var (
 	Accounts = Schema{
 		{Name: "key", aliases: []string{"account", "accountkey", "accountid", "id"}, isRequired: true, isText: true},
-		{Name: "currency", aliases: []string{"currencycode"}, isText: true},
+		{Name: "currency", aliases: currencyAliases, isText: true},
 		{Name: "balance", isRequired: true, isNumber: true},
-		{Name: "floor", aliases: []string{"minbalance"}, isNumber: true},
-		{Name: "frozen"},
+		{Name: "floor", aliases: []string{"minbalance", "minimumbalance"}, isNumber: true},
+		{Name: "frozen", aliases: []string{"isfrozen"}},
 		{Name: "base64"},
 	}
 	Payments = Schema{
@@ -79,16 +83,23 @@ var (
 		{Name: "amount", isRequired: true, isNumber: true},
 		{Name: "time", aliases: []string{"timems", "timestamp", "createdat", "date"}, isRequired: true},
 		{Name: "memo", aliases: []string{"description"}, isText: true},
-		{Name: "status"},
-		{Name: "currency", aliases: []string{"currencycode"}, isInputOnly: true},
+		{Name: "status", aliases: []string{"paymentstatus", "state"}},
+		{Name: "currency", aliases: currencyAliases, isInputOnly: true},
 		{Name: "base64"},
+		{Name: "log_sequence", isNumber: true},
 	}
+	currencyAliases = []string{"currencycode", "ccy"}
 )
+
+// findColumn returns the index of the column with name, or -1.
+func (s Schema) findColumn(name string) int {
+	return slices.IndexFunc(s, func(column Column) bool { return column.Name == name })
+}
 
 // CheckNames refuses a Dialect.Headers that names no column.
 func (s Schema) CheckNames(headers map[string]string) error {
 	for name := range headers {
-		if !slices.ContainsFunc(s, func(column Column) bool { return column.Name == name }) {
+		if s.findColumn(name) < 0 {
 			return fmt.Errorf("column=%q is unknown; expected one of %q", name, s.listNames())
 		}
 	}
@@ -114,6 +125,14 @@ func normalizeHeader(header string) string {
 
 // formulaPattern matches what a spreadsheet would evaluate, after any apostrophes. A CSV file has one more of those before it.
 var formulaPattern = regexp.MustCompile(`^'*[-=+@\t]`)
+
+// innerFormulaPattern matches a formula that gets a cell of its own if a spreadsheet splits at another separator than the comma.
+// Quotes do not prevent that, because they then do not start a field.
+var innerFormulaPattern = regexp.MustCompile(`[;|\t\n][\s"]*[-=+@]|\s"*=`)
+
+func hasInnerFormula(text string) bool {
+	return strings.ContainsAny(text, ";|\t\n=") && innerFormulaPattern.MatchString(text)
+}
 
 func escapeFormula(text string) string {
 	if text != "" && strings.IndexByte("'-=+@\t", text[0]) >= 0 && formulaPattern.MatchString(text) {

@@ -26,8 +26,9 @@ const (
 
 // Writer writes one file. Flush reports any failure.
 type Writer struct {
-	schema Schema
-	output *bufio.Writer
+	schema      Schema
+	output      *bufio.Writer
+	base64Index int
 	// table is nil for JSON lines.
 	table *csv.Writer
 }
@@ -36,7 +37,7 @@ type Writer struct {
 func NewWriter(output io.Writer, schema Schema, format Format) *Writer {
 	const bufferSize = 256 << 10
 	schema = slices.DeleteFunc(slices.Clone(schema), func(column Column) bool { return column.isInputOnly })
-	w := &Writer{schema: schema, output: bufio.NewWriterSize(output, bufferSize)}
+	w := &Writer{schema: schema, output: bufio.NewWriterSize(output, bufferSize), base64Index: schema.findColumn("base64")}
 	if format == FormatCSV {
 		w.table = csv.NewWriter(w.output)
 		_ = w.table.Write(schema.listNames()) // The error stays in output.
@@ -51,13 +52,16 @@ func (w *Writer) WriteAccount(a Account) {
 
 // WritePayment needs the schema Payments.
 func (w *Writer) WritePayment(p Payment) {
-	w.writeRow(p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10), time.UnixMilli(p.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z"), p.Memo, p.Status, "")
+	w.writeRow(p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10), time.UnixMilli(p.TimeMs).UTC().Format("2006-01-02T15:04:05.000Z"), p.Memo, p.Status, "", strconv.FormatInt(p.Sequence, 10))
 }
 
-// needsBase64 reports whether a reader would change or refuse text.
+// needsBase64 reports whether a reader would change or refuse text, or a spreadsheet evaluate a part of it.
 func (w *Writer) needsBase64(index int, text string) bool {
-	isTrimmed := index != PaymentMemo && text != strings.TrimSpace(text)
-	return !utf8.ValidString(text) || w.table != nil && (isTrimmed || text == `\N` || strings.ContainsAny(text, "\r\x00"))
+	if isValid := utf8.ValidString(text); !isValid || w.table == nil {
+		return !isValid
+	}
+	isTrimmed, mayResembleRows := index != PaymentMemo && text != strings.TrimSpace(text), strings.Contains(text, "\n") && strings.Contains(text, ",")
+	return isTrimmed || mayResembleRows || text == nullText || strings.ContainsAny(text, "\r\x00") || hasInnerFormula(text)
 }
 
 func (w *Writer) writeRow(fields ...string) {
@@ -67,7 +71,7 @@ func (w *Writer) writeRow(fields ...string) {
 	}
 	for index, column := range w.schema {
 		if column.isText && isBase64 {
-			fields[index], fields[len(fields)-1] = base64.StdEncoding.EncodeToString([]byte(fields[index])), "true"
+			fields[index], fields[w.base64Index] = base64.StdEncoding.EncodeToString([]byte(fields[index])), "true"
 		}
 		if column.isText && w.table != nil {
 			fields[index] = escapeFormula(fields[index])
@@ -78,16 +82,16 @@ func (w *Writer) writeRow(fields ...string) {
 		return
 	}
 	line := append(w.output.AvailableBuffer(), '{')
-	for index, column := range w.schema[:len(fields)-1] {
-		if line = append(append(append(line, '"'), column.Name...), `":`...); column.isNumber {
+	for index, column := range w.schema {
+		if index == w.base64Index && !isBase64 {
+			continue
+		}
+		if line = append(append(append(line, '"'), column.Name...), `":`...); column.isNumber || index == w.base64Index {
 			line = append(line, fields[index]...)
 		} else {
 			line = json.AppendEscape(line, fields[index], 0)
 		}
 		line = append(line, ',')
-	}
-	if isBase64 {
-		line = append(line, `"base64":true,`...)
 	}
 	_, _ = w.output.Write(append(line[:len(line)-1], "}\n"...)) // The same.
 }
