@@ -73,6 +73,9 @@ func (c *Call) addCommand(arguments [][]byte) (remaining [][]byte, err error) {
 
 func runAtomic(e *execution, call *Call) error {
 	stored, err := e.findRequest(call.idempotency)
+	if err != nil && stored.reply == nil && stored.gtid.Sequence != 0 && call.hasCrossSlotLegs {
+		return e.writeUnreadableLegsReply(call, stored, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -113,6 +116,16 @@ func runAtomic(e *execution, call *Call) error {
 		return err
 	}
 	return e.writeAtomicReply(call, stored, false)
+}
+
+// writeUnreadableLegsReply answers a retry whose stored reply is in another protocol version. That
+// reply was provisional, so executed, the error for it, is true only once every leg is credited.
+func (e *execution) writeUnreadableLegsReply(call *Call, stored storedReply, executed error) error {
+	payments, err := e.checkPayments(call.queued[call.conditionCount:])
+	if err != nil || payments.isDuplicate && !payments.isPending {
+		return cmp.Or(err, executed)
+	}
+	return e.writeLegsReply(call, stored, true)
 }
 
 func (e *execution) writeAtomicReply(call *Call, stored storedReply, isDuplicate bool) error {

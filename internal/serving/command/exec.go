@@ -20,11 +20,10 @@ type commandFailure struct {
 // other, a command's error undoes nothing, as in Valkey.
 func runExec(e *execution, exec *Call) error {
 	isRecording := e.precomputation.isRecording()
-	e.isInMulti = true
-	for _, watch := range exec.watches {
-		if !isRecording && !e.primary.watches.isUnmodified(watch) {
+	if e.isInMulti = true; !isRecording {
+		if areUnmodified, err := e.areUnmodified(exec.watches); !areUnmodified {
 			e.reply.WriteNullArray()
-			return nil
+			return err
 		}
 	}
 	var failure commandFailure

@@ -141,7 +141,9 @@ func (e *execution) reserveAmount(call *Call) (status paymentStatus, deadlineMs 
 		return paymentInsufficient, 0, err
 	}
 	deadlineMs = e.computeDeadline(operands.timeoutMs)
-	err = e.addToBucket(operands.from, payer.account, deadlineMs, operands.amount)
+	limits := computeExpiryLimits(call.operands[paymentKeyIndex], e.gtid.Sequence, e.primary.RequiresTimedKeys && operands.hasKeyTime)
+	e.primary.ledgerClock.recordPlacedHold(limits)
+	err = e.addToBucket(operands.from, payer.account, deadlineMs, operands.amount, limits)
 	e.putAccount(operands.from, payer.account)
 	return paymentOK, deadlineMs, err
 }
@@ -176,7 +178,7 @@ func (e *execution) readHold(key []byte) (hold, error) {
 
 // endHold ends source, which has the status paymentHeld. The caller writes payer, which is its account.
 func (e *execution) endHold(source *hold, payer *account, status paymentStatus) error {
-	err := e.addToBucket(source.terms.from, payer, source.deadlineMs, -source.terms.amount)
+	err := e.addToBucket(source.terms.from, payer, source.deadlineMs, -source.terms.amount, NoExpiryLimits)
 	e.putHoldEnd(source, status)
 	return err
 }

@@ -7,13 +7,14 @@ import (
 	"math"
 
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // A timeout writes nothing. An account sums its holds by deadline, in buckets, and whoever needs its held amount
 // leaves out the buckets that the hold horizon has reached. A sweep then deletes those: a few with each
 // hold, as many as a debit needs, and in the background for an account that has many.
 //
-//	bucket: prefixHoldBucket, slot (2 bytes), size of account (2), account, deadline (8) -> amount (uvarint)
+//	bucket: prefixHoldBucket, slot (2 bytes), size of account (2), account, deadline (8) -> amount, is complete, expiry limits (uvarints); release 0.5.0 writes and reads only the amount
 //	busy:   prefixBusyAccount, slot (2 bytes), account -> nothing
 
 const (
@@ -41,29 +42,53 @@ func appendBucketKey(buffer, key []byte, deadlineMs int64) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(deadlineMs))
 }
 
-// addToBucket changes the amount that is held until deadlineMs. The caller writes target.
-func (e *execution) addToBucket(key []byte, target *account, deadlineMs, amount int64) error {
-	holds, bucketKey, previous := &target.holds, appendBucketKey(e.elementKeyBuffer[:0], key, deadlineMs), uint64(0)
+// holdBucket is the holds of one account that have one deadline.
+type holdBucket struct {
+	amount int64
+	// limits are horizons up to which their records are kept. Unless isComplete, they omit the holds of release 0.5.0.
+	limits     writeset.Horizons
+	isComplete bool
+}
+
+func (b holdBucket) append(buffer []byte) []byte {
+	return appendExpiryLimits(appendUvarints(buffer, uint64(b.amount), encodeBoolean(b.isComplete)), b.limits)
+}
+
+func decodeBucket(encoded []byte) holdBucket {
+	input := decoder{remaining: encoded}
+	bucket := holdBucket{amount: int64(input.readUvarint()), limits: NoExpiryLimits}
+	if len(input.remaining) > 0 {
+		bucket.isComplete, bucket.limits = input.readUvarint() == 1, input.readExpiryLimits()
+	}
+	return bucket
+}
+
+// addToBucket changes the amount that is held until deadlineMs. limits keeps the record of an added hold. The caller writes target.
+func (e *execution) addToBucket(key []byte, target *account, deadlineMs, amount int64, limits writeset.Horizons) error {
+	holds, bucketKey, bucket := &target.holds, appendBucketKey(e.elementKeyBuffer[:0], key, deadlineMs), holdBucket{limits: limits, isComplete: true}
 	switch {
 	case holds.bucketCount == 0:
 		holds.firstDeadlineMs, holds.lastDeadlineMs = deadlineMs, deadlineMs
-	case holds.bucketCount == 1 && amount < 0:
-		previous = uint64(holds.amount)
+	case holds.bucketCount == 1 && amount == -holds.amount:
+		bucket.amount = holds.amount
 	case holds.firstDeadlineMs <= deadlineMs && deadlineMs <= holds.lastDeadlineMs:
-		encoded, _, err := e.reader.GetElement(bucketKey, e.readBuffer[:0])
+		encoded, found, err := e.reader.GetElement(bucketKey, e.readBuffer[:0])
 		if err != nil {
 			return err
 		}
-		previous, _ = binary.Uvarint(encoded)
+		if found {
+			bucket = decodeBucket(encoded)
+		}
 	}
+	isNew := bucket.amount == 0
 	holds.amount += amount
-	if sum := previous + uint64(amount); sum == 0 {
+	if bucket.amount, bucket.limits = bucket.amount+amount, LimitHorizons(bucket.limits, limits); bucket.amount == 0 {
 		holds.bucketCount--
 		e.transaction.DeleteElement(bucketKey)
 	} else {
-		e.putElement(bucketKey, binary.AppendUvarint(e.writeBuffer[:0], sum))
+		e.putElement(bucketKey, bucket.append(e.writeBuffer[:0]))
 	}
-	if previous == 0 {
+	if isNew {
 		holds.firstDeadlineMs, holds.lastDeadlineMs = min(holds.firstDeadlineMs, deadlineMs), max(holds.lastDeadlineMs, deadlineMs)
 		if holds.bucketCount++; holds.bucketCount == busyBucketCount {
 			e.putElement(append(appendSlotPrefix(nil, prefixBusyAccount, key), key...), nil)

@@ -99,7 +99,7 @@ func runIdempotent(e *execution, call *Call) error {
 }
 
 // findRequest returns the outcome of the request with key, which is valid until the next storage
-// call. Its reply is nil if the request may execute now.
+// call. Its reply is nil if the request may execute now. The error for a reply in another protocol version comes with its gtid.
 func (e *execution) findRequest(key idempotencyKey) (storedReply, error) {
 	if err := e.loadHorizon(); err != nil {
 		return storedReply{}, err
@@ -184,7 +184,7 @@ func (e *execution) decodeRequest(record []byte, key idempotencyKey) (storedRepl
 	case len(stored.reply) == 0: // Format version 4 executes a write whose reply it cannot store.
 		return storedReply{}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply was too large to store", id)
 	case !stored.isError() && version&^digestFlag != uint64(max(e.reply.Version, resp.Version2)):
-		return storedReply{}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply is in another protocol version", id)
+		return storedReply{gtid: id}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply is in another protocol version", id)
 	}
 	return stored, e.checkReplySize()
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // From a shard's first account on, its primary commits the time twice a second. Holds end by that replicated
@@ -36,6 +37,8 @@ func (c *ledgerClock) isMonotonic() bool { return c.writer.Sequence != 0 }
 type ledgerClockCache struct {
 	ledgerClock
 	isLoaded, isStored bool
+	// placedLimits is the next result of TakeHoldLimits, or nil if no hold has been placed.
+	placedLimits *writeset.Horizons
 }
 
 func readLedgerClock(reader Reader) (clock ledgerClock, found bool, err error) {

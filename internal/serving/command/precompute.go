@@ -23,7 +23,8 @@ const firstPrecomputedCollection = 1 << 31
 // each command whose result does not depend on the GTID. Interpreter.Execute then
 // uses those, and runs only the rest: wrappers, WATCH, every TRANSFER, and the
 // commands that share keys with one. Payments from the same accounts can therefore
-// continue in between.
+// continue in between. A transaction that writes also leaves every command to Execute
+// whose result can change without a write to its keys, which no lock prevents.
 type Precomputation struct {
 	call *Call
 	// isWrite outlives call, which is reused once it is answered.
@@ -53,9 +54,9 @@ type RecordingTransaction interface {
 	Pending() []byte
 }
 
-// NewPrecomputation takes a prepared call. It returns nil for WATCH, which reads no data.
+// NewPrecomputation takes a prepared call. It returns nil for WATCH, which only the primary's own state can register.
 func NewPrecomputation(call *Call) *Precomputation {
-	if call.spec == watchSpec {
+	if call.spec == watchSpec || call.spec == tokenWatchSpec {
 		return nil
 	}
 	commands := call.queued
@@ -84,6 +85,11 @@ func findLinkedToPayments(commands []*Call) map[*Call]bool {
 	if slices.ContainsFunc(commands, func(command *Call) bool { return command.mayWriteAnyKey }) {
 		unvisited = slices.Clone(commands)
 	}
+	return findLinked(commands, unvisited)
+}
+
+// findLinked returns unvisited, and each of commands that a chain of shared keys links to one of those.
+func findLinked(commands, unvisited []*Call) map[*Call]bool {
 	if len(unvisited) == 0 {
 		return nil
 	}
@@ -124,9 +130,38 @@ func (p *Precomputation) Run(transaction RecordingTransaction, version resp.Vers
 	e := &execution{transaction: transaction, gtid: transaction.GTID(), primary: new(primaryState), isRestricted: p.call.isRestricted}
 	e.begin(transaction, &resp.Writer{Version: version})
 	e.precomputation, e.collectionCount = p, firstPrecomputedCollection
-	err := e.runRequest(p.call)
+	err := p.excludeDerivedReads(e)
+	if err == nil {
+		err = e.runRequest(p.call)
+	}
 	p.recording = nil
 	return err
+}
+
+// excludeDerivedReads leaves the commands that read a derivedState to Execute. Their keys stay locked.
+// A lone command needs none of that: it takes effect at the snapshot, since no other can see its keys meanwhile.
+func (p *Precomputation) excludeDerivedReads(e *execution) error {
+	if !p.isWrite || !p.call.isTransaction() {
+		return nil
+	}
+	var readers []*Call
+	for command := range p.commands {
+		isReader := command.flags&commandspec.FlagLedger != 0
+		for index := 0; index < len(command.keys) && !isReader; index++ {
+			value, err := e.readValue(command.keys[index])
+			if err != nil {
+				return err
+			}
+			isReader = value.kind == kindPayment || value.isDigest
+		}
+		if isReader {
+			readers = append(readers, command)
+		}
+	}
+	for command := range findLinked(p.call.queued, readers) {
+		delete(p.commands, command)
+	}
+	return nil
 }
 
 // Writes returns the encoded writes of the precomputed commands. They touch no key that the other commands write.

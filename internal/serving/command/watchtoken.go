@@ -20,13 +20,12 @@ func parseTokenWatch(call *Call) error {
 }
 
 func runTokenWatch(e *execution, call *Call) error {
-	e.primary.watches.register(call.watches, e.gtid)
 	token := appendGTID(nil, e.gtid)
 	for _, watch := range call.watches {
 		token = binary.BigEndian.AppendUint64(token, watch.hash)
 	}
 	e.reply.WriteBulk(token)
-	return nil
+	return e.registerWatches(call)
 }
 
 // requireWatchToken ignores a key that is already watched, whose first WATCH stays in force.

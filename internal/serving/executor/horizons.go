@@ -11,6 +11,8 @@ import (
 type horizonRequest struct {
 	writeset.Horizons
 	archived gtid.Sequence
+	// isRepeated says that a scan of the holds has followed the request.
+	isRepeated bool
 }
 
 const (
@@ -58,7 +60,7 @@ func (s recordSpans) limitHorizon(horizon writeset.KeyTime, archived gtid.Sequen
 // AdvanceHorizons asks the primary to commit horizons, as far as they expire no record
 // after the sequence archived. It does not wait, and does nothing if the node cannot write now.
 func (e *Executor) AdvanceHorizons(horizons writeset.Horizons, archived gtid.Sequence) {
-	e.requestedHorizons.Store(&horizonRequest{horizons, archived})
+	e.requestedHorizons.Store(&horizonRequest{Horizons: horizons, archived: archived})
 	e.monitor.wake.Notify()
 }
 
@@ -76,12 +78,12 @@ func (p *pipeline) proposeHorizons() {
 		return // The next request tries again.
 	}
 	current, expirable := p.overlay.active.horizons, min(requested.archived, unsettled-1)
-	if sequence := min(requested.Sequence, expirable); sequence > current.Sequence && sequence <= p.last {
-		p.transaction.AdvanceHorizon(sequence)
+	allowed := writeset.Horizons{Sequence: min(requested.Sequence, expirable), Time: p.overlay.timedRecords.limitHorizon(requested.Time, expirable)}
+	if allowed = p.limitByHolds(allowed, requested); allowed.Sequence > current.Sequence && allowed.Sequence <= p.last {
+		p.transaction.AdvanceHorizon(allowed.Sequence)
 	}
-	horizon := p.overlay.timedRecords.limitHorizon(requested.Time, expirable)
-	if horizon > current.Time {
-		p.transaction.AdvanceTimeHorizon(horizon)
+	if allowed.Time > current.Time {
+		p.transaction.AdvanceTimeHorizon(allowed.Time)
 	}
 	if p.transaction.Size() == 0 {
 		return

@@ -28,20 +28,30 @@ func (p *pipeline) proposeLedgerClock() {
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
-	p.transaction.beginWithoutRequest(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay)
-	p.transaction.clock, p.transaction.formatVersion = p.shardTime.RequireExchangeSince(p.epochStartedAt), p.progress.FormatVersion
+	p.beginSystemTransaction()
 	elapsed := p.measureLedgerClockAge()
 	// After a failed read, the next interval tries again. Holds that are placed until then count from now, so elapsed is given up.
 	p.ledgerClockAt, p.ledgerClockWrittenAt = p.now, p.now
 	if err := p.interpreter.AdvanceLedgerClock(p.transaction, elapsed); err == nil && p.transaction.Size() > 0 {
 		p.ledgerClockWrittenAt = p.now.Add(-(elapsed % time.Millisecond))
 		p.hasMonotonicHolds.Store(p.interpreter.HasMonotonicHolds())
-		p.overlay.add(p.last+1, p.transaction.Pending())
-		p.transaction.clearOwnWrites()
-		p.sealSystemTransaction()
+		p.proposeInterpretedTransaction()
 	} else if err == nil {
 		p.ledgerClockWrittenAt = time.Time{} // The shard has no account yet.
 	}
+}
+
+// beginSystemTransaction starts a transaction of the interpreter that no request has caused. The open batch must be empty.
+func (p *pipeline) beginSystemTransaction() {
+	p.transaction.beginWithoutRequest(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay)
+	p.transaction.clock, p.transaction.formatVersion = p.shardTime.RequireExchangeSince(p.epochStartedAt), p.progress.FormatVersion
+}
+
+// proposeInterpretedTransaction proposes the writes since beginSystemTransaction.
+func (p *pipeline) proposeInterpretedTransaction() {
+	p.overlay.add(p.last+1, p.transaction.Pending())
+	p.transaction.clearOwnWrites()
+	p.sealSystemTransaction()
 }
 
 // measureLedgerClockAge returns at most the time since the stored clock was written. If another

@@ -43,6 +43,7 @@ func (p *pipeline) proposeFork() {
 	}
 	refusal := p.interpreter.CheckSplit(&layeredReader{[]*layer{p.overlay.active, p.overlay.retiring}, p.engine}, p.epoch)
 	if err := p.replicator.ProposeFork(p.epoch, p.last+1, refusal); !errors.Is(err, shard.ErrNotPrimary) {
+		p.interpreter.ClearWatches()
 		p.last++
 		p.proposed, p.failure = p.last, err
 	}

@@ -54,6 +54,7 @@ type pipeline struct {
 	queue      []*Group
 	deferred   deferredQueue
 	background backgroundRequest
+	holds      holdGuard
 	open       *batch
 	sealed     []*batch
 	// unresolved holds the sealed batches of epochs that have ended.
@@ -108,6 +109,7 @@ func (p *pipeline) step() (hasMore bool) {
 	if len(p.checksumRequests) > 0 {
 		p.proposeChecksum(<-p.checksumRequests)
 	}
+	p.advanceHoldGuard()
 	p.proposeHorizons()
 	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
 		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
@@ -254,6 +256,7 @@ func (p *pipeline) dropOverlay() {
 	}
 	p.overlay, p.interpreter, p.transaction = nil, nil, newTransaction(p.engine)
 	p.background.stop()
+	p.holds.stop()
 	p.queue = slices.Concat(p.open.groups, p.deferred.removeAll(), p.queue)
 	p.open = new(batch)
 	p.metrics.overlaySize.Set(0)
@@ -274,7 +277,7 @@ func (p *pipeline) getTimeout() time.Duration {
 	switch {
 	case len(p.open.groups) > 0:
 		return max(p.getSealDelay(), 1)
-	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork:
+	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork || p.holds.hasWork():
 		return timeoutCheckInterval
 	case p.needsLedgerClock():
 		return max(p.ledgerClockAt.Add(command.LedgerClockInterval).Sub(p.now), 1)

@@ -333,9 +333,22 @@ func (c *accountChecker) checkStatement(a *account) {
 	}
 	c.checkPastBalances(a, s, contents)
 	if f := s.clusterShard.frames[last]; f.Frame != nil && !c.hasOwnerLostWrites(a.key) {
-		least, most := c.computeHeldRange(a, f.builtAt-time.Second, transaction{s.clusterShard.shardIndex, last.GTID, f, 0})
+		final := transaction{s.clusterShard.shardIndex, last.GTID, f, 0}
+		c.checkLiveHolds(a, contents, final)
+		least, most := c.computeHeldRange(a, f.builtAt-time.Second, final)
 		if held, _ := strconv.ParseInt(readWords(contents, "ACCOUNT.GET %s", a.key)[3], 10, 64); held < least || held > most {
 			c.failf("hold-amount", "account=%s ends with held=%d, expected %d to %d", a.key, held, least, most)
+		}
+	}
+}
+
+// checkLiveHolds checks that contents, the state after t, has the record of each hold of a that cannot have ended.
+func (c *accountChecker) checkLiveHolds(a *account, contents *database, t transaction) {
+	for _, placed := range c.payers.holders.holds {
+		if h := c.histories[placed]; h.from == a && h.placement != nil && len(h.ends) == 0 && c.isSurelyActive(h, t) {
+			if status := readWords(contents, "HGET %s status", h.key); !slices.Equal(status, []string{"held"}) {
+				c.failf("hold-timeout", "request=%q from time=%s ends with status=%q", h.text, h.sentAt, status)
+			}
 		}
 	}
 }

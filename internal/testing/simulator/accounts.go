@@ -113,6 +113,9 @@ func (p *payers) sendHold() {
 	h := &hold{from: from, sentAt: p.now, amount: int64(firstAmount + len(p.legs) + p.random.IntN(200))}
 	h.key = fmt.Sprint(from.tag, "hold", len(p.holders.holds), p.formatPaymentID())
 	h.timeout = drawElement(p.random, 50*time.Millisecond, 500*time.Millisecond, 2*time.Second, 5*time.Second, endlessTimeout)
+	if p.retention == time.Second { // A live hold stops expiry, which these seeds are to reach.
+		h.timeout = min(h.timeout, 5*time.Second)
+	}
 	h.text = fmt.Sprintf("HOLD %s %s %d TIMEOUT %d", h.key, from.key, h.amount, h.timeout.Milliseconds())
 	p.holders.holds = append(p.holders.holds, h)
 	p.sendWithRetries(h.key, h.text, drawElement(p.random, 1, retryCount, retryCount), func(r reply) { h.replies = append(h.replies, r) })

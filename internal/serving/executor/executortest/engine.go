@@ -49,7 +49,7 @@ func (e *Engine) Apply(last gtid.GTID, payload []byte) {
 	for writes := writeset.NewIterator(payload); writes.Next(); {
 		key, value := string(writes.Key), string(writes.Value)
 		switch writes.Kind {
-		case writeset.Put, writeset.PutRecord:
+		case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord:
 			next.keys[key] = value
 		case writeset.ExpireRecord:
 			next.keys[key] = writeset.ExpiredValue
