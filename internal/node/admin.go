@@ -101,6 +101,7 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 		},
 	}
 	status.ClusterID, status.Certificate = h.Cluster.ID, h.Network.GetOwnCertificate()
+	status.Location = h.getLocation()
 	h.viewFilter.describeViews(&status)
 	status.SignedRecoveryEpoch = h.evidence.get().Proof.GetHistory().OriginEpoch
 	status.SplitChildren = h.listChildShards(h.routes.Load())
@@ -138,6 +139,10 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 		status.Detail = "fenced: a later forced failover, from another store, has continued the shard with another history"
 	}
 	return status
+}
+
+func (h *Host) getLocation() shard.Location {
+	return shard.NewLocation(h.directory.MachineID, h.spec.Peer.Address)
 }
 
 // Switchover implements nodeapi.Node.
@@ -198,7 +203,7 @@ func (r *ReplicaRuntime) startAdoption(request nodeapi.AdoptStoreRequest) {
 	if request.NeedsRestart(r.host.directory.State()) {
 		var status shard.Status
 		r.step(func(replica *protocol.Replica) { status = replica.GetStatus() })
-		r.stop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, shard.NewIncarnation(nil, rand.Uint64()), status))
+		r.stop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, r.host.getLocation().NewIncarnation(nil, rand.Uint64()), status))
 	} else {
 		r.step(func(replica *protocol.Replica) { replica.AdoptStore(request.StoreID) })
 		r.viewChanged.Notify() // The replica has ignored that store's record until now.

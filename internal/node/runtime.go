@@ -137,6 +137,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 		GetService:       r.getService,
 		GetApplied:       d.engine.AppliedSequence,
 		MaxRegionLag:     h.Cluster.Settings.MaxRegionLag,
+		Location:         h.getLocation(),
 		State:            h.directory.State(),
 		HostMarks:        h.getHostMarks(),
 		OwnsIncarnation:  h.ownsIncarnation,

@@ -201,8 +201,10 @@ type Recovery struct {
 
 // Revocation says whether the nodes that a recovery cannot fence may still commit.
 type Revocation struct {
-	// UnfencedVoters lists the unreachable nodes that may be voters.
+	// UnfencedVoters lists the nodes that may be voters, and may run where the recovery does not reach them.
 	UnfencedVoters []string `json:"unfenced_voters,omitempty"`
+	// ReplacedProcesses lists those of them at whose address another process answers.
+	ReplacedProcesses []string `json:"replaced_processes,omitempty"`
 	// ConfirmedStopped lists those of them that Request.ConfirmStopped covers.
 	ConfirmedStopped []string `json:"confirmed_stopped,omitempty"`
 	// FencedQuorum, unless empty, lists survivors without which the others can neither commit nor elect.

@@ -139,6 +139,8 @@ func newController(options Options, self config.Controller, store *metadata.Stor
 		spares:     newSpareMemory(options.Cluster),
 	}
 	c.unlistedObserver = newObserver(nodes, options.Cluster.ID, options.Cluster.Settings.MinAckSetSize)
+	c.observer.hasStandbyStores = len(options.Cluster.StandbyControllers) > 0
+	c.observer.setUnreachableSpares(c.spares.getView().ListUnreachableSpares())
 	c.metrics = newMetrics(c)
 	return c
 }

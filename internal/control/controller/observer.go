@@ -37,9 +37,12 @@ type observer struct {
 	client        *nodeapi.Client
 	clusterID     string
 	minAckSetSize int
+	// hasStandbyStores and unreachableSpares are those of planner.Shard.
+	hasStandbyStores bool
 
-	mutex sync.Mutex
-	nodes map[nodeKey]*observedNode
+	mutex             sync.Mutex
+	unreachableSpares []topology.NodeSpec
+	nodes             map[nodeKey]*observedNode
 	// nodeIDs maps each admin address to the node that was last polled there.
 	nodeIDs map[string]string
 }
@@ -235,6 +238,7 @@ func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
 func (o *observer) assess(id int, stored topology.Shard) planner.Shard {
 	now := time.Now()
 	shard := planner.Shard{ID: id, Shard: stored, MinAckSetSize: o.minAckSetSize, Health: make(map[string]planner.Health)}
+	shard.UnreachableSpares, shard.HasStandbyStores = o.unreachableSpares, o.hasStandbyStores
 	for _, spec := range stored.Layout.Nodes {
 		shard.Health[spec.ID] = o.getNode(spec).health
 	}
@@ -258,6 +262,12 @@ func (o *observer) takeEvents(spec topology.NodeSpec) []shard.Event {
 	events := node.events
 	node.events = nil
 	return events
+}
+
+func (o *observer) setUnreachableSpares(spares []topology.NodeSpec) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.unreachableSpares = spares
 }
 
 func (o *observer) findNodeID(adminAddress string) string {

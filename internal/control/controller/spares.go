@@ -113,13 +113,19 @@ func (c *controller) discoverSpareMembers(ctx context.Context, request adminapi.
 	known := c.fleet.getEvery()
 	view.Shards = c.observer.observe(ctx, known, maxHealthAge)
 	polls.Wait()
-	c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
+	c.recordSpares(view)
 	// Each node of a child that only its spare nodes have shown names the other members, which may be down.
 	found := maps.Clone(c.fleet.getConfigured())
 	if maps.DeleteFunc(found, func(id int, _ topology.Shard) bool { return len(known[id].Layout.Nodes) > 0 }); len(found) > 0 {
 		view.Shards = append(view.Shards, c.observer.observe(ctx, found, maxHealthAge)...)
-		c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
+		c.recordSpares(view)
 	}
+}
+
+// recordSpares keeps what a recovery must know of the spare nodes.
+func (c *controller) recordSpares(view planner.SpareView) {
+	c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
+	c.observer.setUnreachableSpares(view.ListUnreachableSpares())
 }
 
 // buildSpareView returns the planner's view of the spare nodes, and of shards.
@@ -159,7 +165,7 @@ func (c *controller) watchSpares(ctx context.Context) {
 	for round, isRunning := 0, len(c.Cluster.SpareNodes) > 0; isRunning; round, isRunning = round+1, c.spares.waitForRound(ctx) {
 		spares := c.pollSpares(ctx, isDue)
 		view := c.buildSpareView(c.observer.observe(ctx, c.fleet.getEvery(), monitoredHealthAge))
-		c.fleet.setAssignedSpares(view.ListAssignedSpares(), planner.ListForks(view.Shards))
+		c.recordSpares(view)
 		view.AbsentSince, isDue = view.TrackAbsences(), selectDueSpares(view, round)
 		c.spares.mutex.Lock()
 		c.spares.absentSince = view.AbsentSince

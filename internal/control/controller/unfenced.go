@@ -13,13 +13,13 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
-// watchUnfenced makes the leader settle every shard's topology.Layout.Unfenced, until ctx ends.
+// watchUnfenced makes the leader settle every shard's topology.Layout.Unfenced and FormerVoters, until ctx ends.
 // It runs beside the monitor, which removed nodes that never answer must not delay.
 func (c *controller) watchUnfenced(ctx context.Context) {
 	for wakeup.Sleep(ctx, monitorInterval) {
 		var group sync.WaitGroup
 		for id, stored := range c.fleet.getLatest() {
-			if len(stored.Layout.Unfenced) > 0 && c.election.isLeader() {
+			if len(stored.Layout.Unfenced)+len(stored.Layout.FormerVoters) > 0 && c.election.isLeader() {
 				group.Go(func() { c.settleUnfenced(ctx, c.observer.observe(ctx, fleet{id: stored}, monitoredHealthAge)[0]) })
 			}
 		}
@@ -43,7 +43,7 @@ func (c *controller) settleUnfenced(ctx context.Context, view planner.Shard) {
 		}
 	}
 	group.Wait()
-	layout := view.Layout.Clone()
+	layout := planner.SettleFormerVoters(view)
 	for index, node := range nodes {
 		if isSettled[index] {
 			delete(layout.Unfenced, node.ID)

@@ -96,6 +96,8 @@ type NodeStatus struct {
 	IsSyncStalled bool `json:"sync_stalled,omitempty"`
 	// IsRedirecting is true while a former primary still carries its clients' requests.
 	IsRedirecting bool `json:"redirecting,omitempty"`
+	// Location is empty in the status of releases up to 0.5.0.
+	Location shard.Location `json:"location,omitempty"`
 	// PID and DataDirectory locate the node on its host.
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_directory"`

@@ -30,7 +30,7 @@ func fenceNodes(shardView Shard) Shard {
 }
 
 func TestRestoreFenceEvidence(t *testing.T) {
-	fenced := fenceNodes(loseStore(newShard(0)))
+	fenced := fenceNodes(loseStore(newShardWithOldStore()))
 	restart := func(ids ...string) Shard {
 		restarted := fenced
 		for _, id := range ids {

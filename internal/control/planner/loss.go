@@ -11,7 +11,6 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/model/topology"
 )
 
 // assessLoss says what may be lost if the shard continues from the log of sourceID.
@@ -107,52 +106,6 @@ func (s Shard) listUnprovenNodes(voterIDs []string) (missing, restarted []string
 		return nil, nil // Every rule also keeps each write in another zone.
 	}
 	return missing, restarted
-}
-
-// listPossibleVoters returns the nodes that may have acknowledged a write. The
-// layout may come from a cluster file that is out of date, so they include the nodes
-// that others name as their primary, and the nodes outside the layout that a primary feeds.
-// An unproven voter of AcceptedRecovery stays one, so that only its own answer removes its risk.
-func (s Shard) listPossibleVoters() []string {
-	ids, areRolesUnknown := slices.Concat(s.AcceptedRecovery.MissingVoters, s.AcceptedRecovery.RestartedVoters, s.listReplacedVoters()), s.areRolesUnknown()
-	for id, node := range s.Layout.Nodes {
-		health := s.Health[id]
-		if node.Role == shard.RoleVoter || s.isInAckSet(id) || health.Reachable && health.Status.Role == shard.RoleVoter || !health.Reachable && areRolesUnknown {
-			ids = append(ids, id)
-		}
-		ids = append(ids, durability.ListIDs(health.Status.Membership.ListMembers())...)
-		if !health.Reachable || health.Status.Primary == "" {
-			continue
-		}
-		ids = append(ids, health.Status.Primary)
-		for _, child := range health.Status.Children {
-			if _, isMember := s.Layout.Nodes[child]; !isMember && health.Status.Role == shard.RolePrimary {
-				ids = append(ids, child)
-			}
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
-}
-
-// listReplacedVoters returns the unfenced voters that an unfinished recovery has made readers. The recovery that replaces it has the same risk.
-func (s Shard) listReplacedVoters() (ids []string) {
-	for id, node := range s.Layout.Unfenced {
-		if node.Role == shard.RoleVoter && s.isRecoveryUnfinished() {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. A fence without
-// evidence erases what a node knows of them, and one that has not caught up may know earlier ones. A restored backup has had none in this cluster.
-func (s Shard) areRolesUnknown() bool {
-	return !s.IsStoreCurrent() && s.AcceptedRecovery.Source == "" && !slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
-		status := s.Health[node.ID].Status
-		namesVoter := status.Primary != "" || len(status.Membership.Current.AckSet) > 0
-		return s.Health[node.ID].Reachable && (status.HasCaughtUp() && namesVoter || status.Durable.IsUnusedRestore())
-	})
 }
 
 // findNewestMembership returns the membership and the end of the most advanced usable log whose node reports one. Only a voter does.

@@ -27,7 +27,7 @@ func planWithConsent(t *testing.T, shardView Shard) adminapi.Recovery {
 }
 
 func TestFenceKeepsEvidenceOfVotersOutsideClusterFile(t *testing.T) {
-	shardView := loseStore(setCondition(newShard(0), Down, "east-reader0", "east-reader1"))
+	shardView := loseStore(setCondition(newShardWithOldStore(), Down, "east-reader0", "east-reader1"))
 	shardView = changeHealth(shardView, "v1", func(health *Health) { health.Status.Children = []string{"v2", "v6"} })
 	shardView = changeHealth(shardView, "v2", func(health *Health) { health.Status.Primary = "east-reader0" })
 	for id := range shardView.Health {

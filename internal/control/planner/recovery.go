@@ -185,6 +185,9 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		}
 	}
 	if err := shardView.checkRuleIsMet(shardView.Layout.Rule, source, plan.Target); err != nil {
+		if revocationErr := checkRevocation(plan.Report.Revocation); revocationErr != nil {
+			err = fmt.Errorf("%w; besides, %v", err, revocationErr)
+		}
 		return plan, err
 	}
 	// A preview without consent describes this refusal, beside the writes that may be lost.

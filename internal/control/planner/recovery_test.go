@@ -24,7 +24,7 @@ func loseStore(shardView Shard) Shard {
 }
 
 func TestStoreRecoveryOutranksEveryPromise(t *testing.T) {
-	shard := extendLog(extendLog(newShard(0), "v2", gtid.GTID{Epoch: 1, Sequence: 500}), "v4", gtid.GTID{Epoch: 3, Sequence: 101})
+	shard := extendLog(extendLog(newShardWithOldStore(), "v2", gtid.GTID{Epoch: 1, Sequence: 500}), "v4", gtid.GTID{Epoch: 3, Sequence: 101})
 	shard = changeHealth(shard, "v5", func(health *Health) { health.Status.Durable.PromisedEpoch = 7 })
 	shard = loseStore(setCondition(shard, Down, "west-reader0"))
 	shard.Layout.FormatVersion = 1

@@ -1,9 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -24,61 +24,42 @@ func (s Shard) assessRevocation(report adminapi.Recovery, confirmedTargets []str
 	if describeRisk(report) == "" {
 		return revocation // Every voter is fenced.
 	}
+	return s.assessVotersOf(report, confirmedTargets)
+}
+
+// assessVoters is assessRevocation for a shard that no recovery fences. MayCommit is true if the unreachable nodes could form a quorum.
+func (s Shard) assessVoters(confirmedTargets []string) adminapi.Revocation {
+	return s.assessVotersOf(adminapi.Recovery{}, confirmedTargets)
+}
+
+func (s Shard) assessVotersOf(report adminapi.Recovery, confirmedTargets []string) (revocation adminapi.Revocation) {
 	known := s.listKnownNodes()
-	hasUnknownVoters := s.mayHaveMissedPromotion(report)
-	if !hasUnknownVoters {
+	var unconfirmed []topology.NodeSpec
+	voterIDs, isComplete := s.listPossibleElectors(report)
+	if isComplete && report.Source != "" {
 		revocation.FencedQuorum = s.findFencedQuorum(report)
 	}
-	voterIDs := slices.Concat(s.listPossibleVoters(), durability.ListIDs(s.Record.GetMembership().ListMembers()), s.AcceptedRecovery.UnfencedVoters)
-	for _, id := range voterIDs {
-		if _, isKnown := known[id]; !isKnown {
-			known[id] = topology.NodeSpec{ID: id}
-		}
-	}
-	var unconfirmed []topology.NodeSpec
-	for _, id := range slices.Sorted(maps.Keys(known)) {
-		_, isMember := s.Layout.Nodes[id]
-		isVoter := slices.Contains(voterIDs, id) || isMember && hasUnknownVoters
-		if s.Health[id].Reachable || !isMember && !isVoter {
+	for _, id := range listSorted(voterIDs, listIDs(s.Layout.ListNodes())) {
+		node, isVoter := cmp.Or(known[id], topology.NodeSpec{ID: id}), slices.Contains(voterIDs, id)
+		if s.Health[id].Reachable && (!isVoter || s.isOnlyProcess(id)) {
 			continue
 		}
-		isConfirmed := slices.ContainsFunc(confirmedTargets, func(target string) bool { return namesNode(target, known[id], known) })
+		isConfirmed := slices.ContainsFunc(confirmedTargets, func(target string) bool { return namesNode(target, node, known) })
 		if !isConfirmed {
-			unconfirmed = append(unconfirmed, known[id])
+			unconfirmed = append(unconfirmed, node)
 		}
 		if isVoter {
 			revocation.UnfencedVoters = append(revocation.UnfencedVoters, id)
 			if isConfirmed {
 				revocation.ConfirmedStopped = append(revocation.ConfirmedStopped, id)
+			} else if s.Health[id].Reachable {
+				revocation.ReplacedProcesses = append(revocation.ReplacedProcesses, id)
 			}
 		}
 	}
 	// Relays and readers count here, since an isolated primary may have an earlier layout in which they are voters.
 	revocation.MayCommit = len(revocation.ListUnconfirmed()) > 0 && len(revocation.FencedQuorum) == 0 && !isSingleZone(unconfirmed)
 	return revocation
-}
-
-// mayHaveMissedPromotion reports whether a recovery that this store does not know may have made any node a voter.
-// The nodes of a restored backup have had no recovery in their cluster.
-func (s Shard) mayHaveMissedPromotion(report adminapi.Recovery) bool {
-	isRestoredBackup := s.Health[report.Source].Status.Durable.IsUnusedRestore()
-	return (!s.IsStoreCurrent() || s.isOldCopy()) && !isRestoredBackup || report.LostEpoch.Generation() > s.Record.Epoch.Generation()
-}
-
-// listKnownNodes returns the layout's nodes, and the former ones whose zone a record or a membership gives.
-func (s Shard) listKnownNodes() map[string]topology.NodeSpec {
-	known := make(map[string]topology.NodeSpec)
-	membership, _ := s.findNewestMembership()
-	for _, member := range slices.Concat(s.Record.GetMembership().ListMembers(), membership.ListMembers()) {
-		known[member.ID] = topology.NodeSpec{ID: member.ID, Zone: member.Zone, Region: member.Region}
-	}
-	for id, node := range s.Layout.Unfenced {
-		if s.Layout.HasMissedRecovery(id) {
-			known[id] = node
-		}
-	}
-	maps.Copy(known, s.Layout.Nodes)
-	return known
 }
 
 // namesNode reports whether target is node, or its host, zone or region. A zone name that several regions use names no node.
@@ -125,9 +106,17 @@ func (s Shard) findFencedQuorum(report adminapi.Recovery) []string {
 // checkRevocation refuses a recovery beside nodes that may still commit.
 func checkRevocation(revocation adminapi.Revocation) error {
 	if revocation.MayCommit {
-		return fmt.Errorf("nodes=%v may still acknowledge writes; %w", revocation.ListUnconfirmed(), ErrNotRevoked)
+		return fmt.Errorf("nodes=%v may still acknowledge writes%s; %w", revocation.ListUnconfirmed(), describeReplacedProcesses(revocation), ErrNotRevoked)
 	}
 	return nil
+}
+
+func describeReplacedProcesses(revocation adminapi.Revocation) string {
+	if len(revocation.ReplacedProcesses) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (for %s that means the earlier process, which may still run on another machine: leave the present one running)",
+		strings.Join(revocation.ReplacedProcesses, ", "))
 }
 
 // describeRevocation says why the voters that cannot be fenced acknowledge nothing more, or in a preview that they may.
@@ -138,7 +127,7 @@ func describeRevocation(revocation adminapi.Revocation) (lines []string) {
 	switch unconfirmedIDs := revocation.ListUnconfirmed(); {
 	case len(unconfirmedIDs) == 0:
 	case revocation.MayCommit:
-		lines = append(lines, fmt.Sprintf("warning: the command is refused while nodes=%v may still acknowledge writes; %v", unconfirmedIDs, ErrNotRevoked))
+		lines = append(lines, fmt.Sprintf("warning: the command is refused while %v", checkRevocation(revocation)))
 	case len(revocation.FencedQuorum) > 0:
 		lines = append(lines, "the survivors revoke the old primary, and the other voters cannot elect another")
 	default:

@@ -25,6 +25,10 @@ type Shard struct {
 	Unlisted map[string]Health
 	// AcceptedRecovery is the latest report of the recovery in progress, if any. It holds evidence that a restart or a fence erases from Health.
 	AcceptedRecovery adminapi.Recovery
+	// UnreachableSpares is the result of SpareView.ListUnreachableSpares. It must not be changed.
+	UnreachableSpares []topology.NodeSpec
+	// HasStandbyStores is true if the cluster has several controller groups, each of which can force a failover.
+	HasStandbyStores bool
 	// MinAckSetSize is the size below which a primary keeps its ack set (A1).
 	MinAckSetSize int
 }

@@ -42,6 +42,7 @@ func (s Stage) Apply(shard Shard) (topology.Layout, error) {
 	if err != nil || edited.Layout.Equal(shard.Layout) {
 		return shard.Layout, err
 	}
+	recordFormerVoters(shard.Layout, edited.Layout)
 	return Repair(edited), nil
 }
 

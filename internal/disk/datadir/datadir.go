@@ -85,8 +85,10 @@ type Options struct {
 // Directory is a locked data directory. It is safe for concurrent use.
 type Directory struct {
 	Layout
-	logger *slog.Logger
-	lock   io.Closer
+	// MachineID identifies the machine that has opened the directory, or is empty.
+	MachineID string
+	logger    *slog.Logger
+	lock      io.Closer
 
 	// writeMutex serializes changes; mutex guards record and is not held during I/O.
 	writeMutex sync.Mutex
@@ -150,6 +152,7 @@ func (d *Directory) load(options Options) error {
 	if expected.MachineID == "" {
 		expected.MachineID = readMachineID(d.FS)
 	}
+	d.MachineID = expected.MachineID
 	stored, err := d.readIdentity()
 	// If no copy is readable, the whole disk may be failing for now, which is no reason to move data.
 	if err != nil && !isMissingOrCorrupt(err) || errors.Is(err, syscall.EIO) {

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"hash/crc32"
+	"strings"
 )
 
 // incarnationFormat holds a random number and a lineage. The incarnations of
@@ -66,4 +67,29 @@ func (p Predecessor) MayPrecede(mark Mark) bool {
 	}
 	ancestor := uint8(other.ancestry >> (8 * min(other.startCount-own.startCount-1, 8)))
 	return ancestor == 0 || ancestor == hashIncarnation(p.Incarnation)
+}
+
+// locationSeparator precedes the location at the end of an incarnation. Releases up to 0.5.0 write none, and ignore it.
+const locationSeparator = "@"
+
+// Location identifies a machine and an address on it. Two processes with one Location cannot run at once (S5).
+// It is empty if the machine is unknown.
+type Location string
+
+// NewLocation returns the Location of a node that listens at address on machineID.
+func NewLocation(machineID, address string) Location {
+	if machineID == "" {
+		return ""
+	}
+	return Location(fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(machineID+" "+address))))
+}
+
+// NewIncarnation is the function of that name for a process at l.
+func (l Location) NewIncarnation(predecessors []Predecessor, random uint64) string {
+	return strings.TrimSuffix(NewIncarnation(predecessors, random)+locationSeparator+string(l), locationSeparator)
+}
+
+// HasHosted reports whether incarnation is known to have run at l.
+func (l Location) HasHosted(incarnation string) bool {
+	return l != "" && strings.HasSuffix(incarnation, locationSeparator+string(l))
 }

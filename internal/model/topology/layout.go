@@ -73,6 +73,8 @@ type Layout struct {
 	// adopt its store. They may serve a lost history. A voter's entry outlasts its removal.
 	// A node that is added after a recovery may serve that history too. Its entry has only its ID.
 	Unfenced map[string]NodeSpec `json:"unfenced,omitempty"`
+	// FormerVoters holds the demoted and removed voters until a working primary and its ack set have read that change (S5).
+	FormerVoters map[string]NodeSpec `json:"former_voters,omitempty"`
 	// MinIssueTimes maps each ID that has ever been removed to the Unix time before which
 	// its certificates are revoked. That is AllRevoked until the ID's new node has answered.
 	MinIssueTimes map[string]int64 `json:"min_issue_times,omitempty"`
@@ -113,7 +115,7 @@ func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
 func (l Layout) Clone() Layout {
 	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
 	l.Unfenced, l.MinIssueTimes, l.AdmittedKeys = cloneMap(l.Unfenced), cloneMap(l.MinIssueTimes), cloneMap(l.AdmittedKeys)
-	l.Replacements, l.Withdrawn = cloneMap(l.Replacements), cloneMap(l.Withdrawn)
+	l.Replacements, l.Withdrawn, l.FormerVoters = cloneMap(l.Replacements), cloneMap(l.Withdrawn), cloneMap(l.FormerVoters)
 	return l
 }
 
@@ -127,10 +129,10 @@ func cloneMap[V any](source map[string]V) map[string]V {
 func (l Layout) Equal(other Layout) bool {
 	return l.HasSameIntent(other) && l.Successor == other.Successor && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
 		maps.Equal(l.MinIssueTimes, other.MinIssueTimes) && maps.EqualFunc(l.AdmittedKeys, other.AdmittedKeys, slices.Equal) &&
-		maps.Equal(l.Replacements, other.Replacements) && maps.Equal(l.Withdrawn, other.Withdrawn)
+		maps.Equal(l.Replacements, other.Replacements) && maps.Equal(l.Withdrawn, other.Withdrawn) && maps.Equal(l.FormerVoters, other.FormerVoters)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents, Successor, Unfenced, the certificates and the replacements,
+// HasSameIntent reports whether both layouts are equal apart from Parents, Successor, Unfenced, FormerVoters, the certificates and the replacements,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&

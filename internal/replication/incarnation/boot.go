@@ -106,7 +106,7 @@ func (t *Tracker) startIncarnation(a *Actions, stateLoss string) {
 	t.store.raiseVerifiedCommit(t.log.GetVerifiedCommit())
 	membership, _ := state.Election.Origin.GetMembership(t.log.Checkpoint()) // StartsElector fails on that error.
 	predecessors := addPredecessor(*state.Election, latest, membership.ListMembers())
-	state.Incarnation = shard.NewIncarnation(predecessors, t.options.Random.Uint64())
+	state.Incarnation = t.options.Location.NewIncarnation(predecessors, t.options.Random.Uint64())
 	if stateLoss != "" {
 		predecessors = nil
 		t.store.verifiedCommit = gtid.GTID{} // A copied disk may be of another history.
@@ -155,7 +155,7 @@ func (t *Tracker) resumeIncarnation(a *Actions, lastBoot shard.BootRecord, state
 }
 
 func (t *Tracker) replaceLostIncarnation(a *Actions, stateLoss string) {
-	a.State.Incarnation = shard.NewIncarnation(nil, t.options.Random.Uint64())
+	a.State.Incarnation = t.options.Location.NewIncarnation(nil, t.options.Random.Uint64())
 	a.addEvent(shard.EventNewIncarnation, "incarnation=%s: %s", a.State.Incarnation, stateLoss)
 }
 

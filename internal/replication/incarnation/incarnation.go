@@ -20,6 +20,8 @@ type Options struct {
 	ID     string
 	Log    Log
 	Random *rand.Rand
+	// Location is part of each new incarnation.
+	Location shard.Location
 	// LocalWatermarks holds the last local watermark of an earlier process, unless the machine has restarted since.
 	LocalWatermarks shard.Marks
 	// OwnsIncarnation is true if the durable state is that of an earlier Tracker in this process, which has since installed a snapshot.

@@ -46,6 +46,8 @@ type Options struct {
 	ReadClock func() time.Duration
 	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.
 	ShardClock *shardclock.Clock
+	// Location is part of each new incarnation.
+	Location shard.Location
 	// State is the durable state found at start.
 	State shard.DurableState
 	// HostMarks holds the argument of the last SaveHostMark, unless the machine has restarted since.
@@ -162,7 +164,7 @@ func New(options Options) *Replica {
 	}
 	r.incarnation = incarnation.New(incarnation.Options{
 		ID: options.ID, Log: options.Log, Random: options.Random, LocalWatermarks: options.HostMarks, OwnsIncarnation: options.OwnsIncarnation,
-		ResendInterval: resendInterval, StoreTimeout: StoreTimeout,
+		ResendInterval: resendInterval, StoreTimeout: StoreTimeout, Location: options.Location,
 	})
 	treeOptions := tree.Options{
 		ID: options.ID, Log: options.Log, Transport: options.Effects, Random: options.Random, ReadClock: r.readClock,

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -123,10 +124,15 @@ func (c *controller) canReach(n *node) bool {
 	return n.process != nil && !n.process.isPaused() && c.network.isConnected(n.index, c.network.getStoreIndex())
 }
 
+// getLocation takes the index of the network links for the address.
+func (n *node) getLocation() shard.Location {
+	return shard.NewLocation(n.machineID, strconv.Itoa(n.index))
+}
+
 func (p *process) getNodeStatus() nodeapi.NodeStatus {
 	view := p.viewFilter.GetView()
 	status := nodeapi.NodeStatus{
-		ID: p.id, Status: shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail},
+		ID: p.id, Location: p.getLocation(), Status: shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail},
 		LayoutStoreID: p.savedRecord.StoreID, LayoutRevision: p.savedPlan.LayoutRevision,
 		PrimaryRegion: view.Plan.PrimaryRegion, Unfenced: view.Unfenced, MinIssueTimes: view.MinIssueTimes, RestoredStoreID: p.viewFilter.RestoredStoreID,
 	}
@@ -182,6 +188,7 @@ func (c *controller) monitorShard() {
 		c.swapLayout(layout)
 		return
 	}
+	view.Layout = planner.SettleFormerVoters(view)
 	layout := planner.Repair(view).Clone()
 	view.Layout = view.Layout.Clone()
 	for _, n := range c.nodes {
@@ -210,7 +217,7 @@ func (c *controller) requestAdoption(n *node, request nodeapi.AdoptStoreRequest)
 	}
 	p.schedule(c.network.drawLatency(c.network.getStoreIndex(), n.index), func() {
 		if p.offerRecovery(request.SignedRecovery); request.NeedsRestart(p.directory.State()) {
-			p.syncAndStop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, shard.NewIncarnation(nil, c.random.Uint64()), p.replica.GetStatus()))
+			p.syncAndStop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, p.getLocation().NewIncarnation(nil, c.random.Uint64()), p.replica.GetStatus()))
 		} else {
 			p.replica.AdoptStore(request.StoreID)
 			p.watchStore()

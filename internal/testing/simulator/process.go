@@ -192,7 +192,7 @@ func (p *process) startReplica(restart *lifecycle.RestartError) {
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, Random: p.random,
-		OwnsIncarnation: restart.KeepsIncarnation, FenceEvidence: restart.FenceEvidence,
+		Location: p.getLocation(), OwnsIncarnation: restart.KeepsIncarnation, FenceEvidence: restart.FenceEvidence,
 		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog, MaxRegionLag: p.config.maxRegionLag, ShardClock: p.shardClock,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
