@@ -56,6 +56,16 @@ A row whose amount, time or accounts are unreadable cannot be skipped. A mark fo
 | Delete the stored side after a refusal | Not built. It could delete a payment of an earlier import whose other side has only expired, and the feed would show it. |
 | A pass that asks first | Chosen. The block keeps the answer true. A payee that this run has opened can refuse only what the payer does, so it is not asked. |
 
+Half a million payments among 7,500 accounts, alternately with release 0.5.0. The importer and three voters shared three cores of a busy machine, on tmpfs.
+
+| Seconds | 0.5.0 | With the blocks and the further pass |
+|---|---|---|
+| The import | 10.4, 10.2, 12.0 | 13.1, 13.6, 14.0 |
+| The importer's user time | 7.8, 7.9, 8.2 | 12.5, 12.7, 12.7 |
+| `--dry-run` | 0.65, 0.73, 0.63 | 0.82, 0.86, 1.10 |
+
+Of 201 rewritten forms of three sample files, none was misread. Two ordinary forms are refused with their cause: exponents in a CSV amount, which a spreadsheet has rounded, and a key in another Unicode normalization.
+
 ## Export
 
 | Option | Verdict |

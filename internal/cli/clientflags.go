@@ -3,6 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +39,20 @@ func (c *clientFlags) connect(ctx context.Context) (_ *client.Client, err error)
 	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.client, c.passwordFile)); err != nil {
 		return nil, err
 	}
-	return client.Connect(ctx, c.client)
+	connected, err := client.Connect(ctx, c.client)
+	return connected, explainConnectError(err, c.client.TLS != nil)
+}
+
+// explainConnectError adds the usual cause to an error that does not name it.
+func explainConnectError(err error, hasTLS bool) error {
+	switch {
+	case !hasTLS && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)):
+		return fmt.Errorf("%w; a node that expects TLS closes the connection, so pass --ca-file if the cluster has certificates", err)
+	case err != nil && strings.Contains(err.Error(), "unknown command 'CASCADE.ROUTE'"):
+		return fmt.Errorf("%w; --address must be that of a node, and not of a gateway", err)
+	default:
+		return err
+	}
 }
 
 // listAddresses prefers the cluster file, which needs no controller and no operator account.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -22,10 +23,19 @@ func Main() int {
 	defer restoreSignals()
 	context.AfterFunc(ctx, restoreSignals)
 	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "cascade:", err)
+		fmt.Fprintln(os.Stderr, "cascade:", formatError(err))
 		return 1
 	}
 	return 0
+}
+
+// formatError keeps the lines of err, but not the control characters that a key in it may have.
+func formatError(err error) string {
+	lines := strings.Split(err.Error(), "\n")
+	for index, line := range lines {
+		lines[index] = replaceControlCharacters(line)
+	}
+	return strings.Join(lines, "\n")
 }
 
 // NewRootCommand returns the cascade command with all its subcommands.

@@ -254,11 +254,11 @@ func (i *importer) unblockAccounts(ctx context.Context) error {
 		err := runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
 			for _, next := range i.accounts {
 				if next.isRejected {
-					i.finishRow("unblocking accounts", int64(len(options)*len(i.accounts)), "", Rejection{})
+					i.finishRow("unblocking", int64(len(options)*len(i.accounts)), "", Rejection{})
 					continue
 				}
 				send(request{next.buildCommand(false, option), func(reply client.Reply) {
-					i.finishRow("unblocking accounts", int64(len(options)*len(i.accounts)), "", Rejection{i.AccountsPath, next.line, getRefusal(reply.Error())})
+					i.finishRow("unblocking", int64(len(options)*len(i.accounts)), "", Rejection{i.AccountsPath, next.line, getRefusal(reply.Error())})
 				}})
 			}
 			return nil

@@ -1,0 +1,12 @@
+# Examples failed as written, and three errors hid their cause
+
+Found by a tester, which is a model. The mistaken `DEL` of the backup example got `NOPERM`, both `ATOMIC` examples `EXPIRED`, and `cascade init --restore-of` lacked two options.
+An import without `--ca-file` said only `EOF`, one through a gateway named an unknown command, and one under a read-only account advised a second run. `cascade write` printed a key's escape characters.
+
+**Cause.** The examples had not been run since the default role and the request ids came. The errors were passed on as they arrived.
+
+**Fix.** The examples are corrected. The three errors name the option to change, and the one place that prints a command's error replaces control characters.
+
+**Test.** `TestConnectErrorNamesItsUsualCause` and `TestPrintedErrorHasNoControlCharacters`. The three errors were also produced on a cluster with TLS. No test runs the examples.
+
+**Cost.** None.
