@@ -69,7 +69,13 @@ func (s *store) startFencing() {
 }
 
 func (s *store) planRecovery(view planner.Shard) (planner.RecoveryPlan, error) {
-	return planner.PlanRecovery(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}, view, s.marks.Marks)
+	request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}
+	for _, n := range s.nodes {
+		if view.Health[n.id].Reachable { // No earlier process of a running node is left.
+			request.ConfirmStopped = append(request.ConfirmStopped, n.id)
+		}
+	}
+	return planner.PlanRecovery(request, view, s.marks.Marks)
 }
 
 // rebuildRecord recovers the store without stopping the shard (S7).
@@ -107,7 +113,7 @@ func (s *store) adoptStore(request nodeapi.AdoptStoreRequest, isSelected func(pl
 
 func (p *process) restartWithStore(storeID string, origin *shard.Origin) {
 	p.step(func() {
-		p.stop(lifecycle.RestartForAdoption(storeID, origin, shard.NewIncarnation(nil, p.random.Uint64()), p.replica.GetStatus()))
+		p.stop(lifecycle.RestartForAdoption(storeID, origin, p.getLocation().NewIncarnation(nil, p.random.Uint64()), p.replica.GetStatus()))
 	})
 }
 
@@ -208,7 +214,7 @@ func (s *store) pollShard() planner.Shard {
 			layout.Parents[peer.ID] = peer.Parent
 		}
 		if p := s.nodes[index].getRunningProcess(); p != nil {
-			health[peer.ID] = planner.Health{Reachable: true, Status: nodeapi.NodeStatus{ID: peer.ID, Status: p.replica.GetStatus()}}
+			health[peer.ID] = planner.Health{Reachable: true, Status: nodeapi.NodeStatus{ID: peer.ID, Location: p.getLocation(), Status: p.replica.GetStatus()}}
 		}
 	}
 	return planner.Shard{
