@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/controller"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 )
 
 func newAddHostCommand() *cobra.Command {
@@ -52,7 +54,38 @@ func newReaddressCommand() *cobra.Command {
 		Long: `Copy the addresses of the nodes on each HOST, or of all nodes, from the cluster file in
 --dir to the store. The nodes keep their data and roles. Restart them with the new
 file first. The shards need not be working.`,
-	}, &adminapi.Request{Kind: adminapi.KindReaddress}, setMembers)
+	}, &adminapi.Request{Kind: adminapi.KindReaddress}, setMovedMembers)
+}
+
+// setMovedMembers is setMembers with the spare nodes that have a shard.
+func setMovedMembers(request *adminapi.Request, hosts []string, flags *adminFlags) error {
+	cluster, err := flags.loadCluster()
+	if err != nil {
+		return err
+	}
+	if len(cluster.SpareNodes) == 0 {
+		return selectMembers(request, hosts, cluster.Nodes)
+	}
+	urls, httpClient, err := flags.resolveControllers()
+	if err != nil {
+		return err
+	}
+	status, err := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}).GetStatus(context.Background())
+	if err != nil {
+		return err
+	}
+	nodes, shards := slices.Clone(cluster.Nodes), make(map[string]*int)
+	for _, process := range status.ListProcesses() {
+		shards[process.ID] = process.Shard
+	}
+	for _, spare := range cluster.SpareNodes {
+		if shardID := shards[spare.ID]; shardID != nil {
+			node := spare.ConvertToNode()
+			node.Shard, node.Role = *shardID, shard.RoleReader // The operation keeps the node's role.
+			nodes = append(nodes, node)
+		}
+	}
+	return selectMembers(request, hosts, nodes)
 }
 
 // setMembers selects the cluster file's nodes on hosts, or all without hosts.
@@ -61,12 +94,16 @@ func setMembers(request *adminapi.Request, hosts []string, flags *adminFlags) er
 	if err != nil {
 		return err
 	}
+	return selectMembers(request, hosts, cluster.Nodes)
+}
+
+func selectMembers(request *adminapi.Request, hosts []string, nodes []config.Node) error {
 	for _, host := range hosts {
-		if !slices.ContainsFunc(cluster.Nodes, func(node config.Node) bool { return node.Host == host }) {
-			return fmt.Errorf("the cluster file has no node on host=%q", host)
+		if !slices.ContainsFunc(nodes, func(node config.Node) bool { return node.Host == host }) {
+			return fmt.Errorf("the cluster file has no node of a shard on host=%q", host)
 		}
 	}
-	for _, node := range cluster.Nodes {
+	for _, node := range nodes {
 		if len(hosts) == 0 || slices.Contains(hosts, node.Host) {
 			request.Members = append(request.Members, controller.ConvertNode(node))
 		}

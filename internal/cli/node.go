@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/tracepoint"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/node"
 	"example.com/cascade/internal/replication/hostmark"
@@ -31,6 +33,16 @@ func newNodeCommand() *cobra.Command {
 func serveNode(ctx context.Context, process serveContext, options node.Options) error {
 	options.Cluster, options.NodeID, options.Network, options.Logger = process.cluster, process.id, process.network, process.logger
 	options.FS, options.HostMarkPath = vfs.Default, hostmark.GetPath(process.cluster.ID, process.id)
+	options.LoadCluster = func() (*config.Cluster, error) {
+		cluster, err := config.Load(process.configPath)
+		if err != nil {
+			return nil, err
+		}
+		if cluster.ID != process.cluster.ID || cluster.Security.TLSDirectory != process.cluster.Security.TLSDirectory {
+			return nil, fmt.Errorf("%s has another cluster id or tls_directory than at the start of this process; start it again", process.configPath)
+		}
+		return cluster, cluster.CheckExposure(process.id)
+	}
 	if process.emulation != nil {
 		emulatedFS := process.emulation.NewFS(process.id)
 		emulatedFS.HandlePowerLoss(process.logger)

@@ -18,11 +18,12 @@ func newRollingRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rolling-restart --dir DIRECTORY --exec COMMAND",
 		Short: "Restart every controller and then every host's nodes, stopping at the first failure",
-		Long: `Restart one controller at a time, and then the nodes of one host at a time. Each
-step drains the host, runs COMMAND, waits until the processes have restarted, caught
-up and warmed their storage, and undrains the host. If any of that fails, no further
-process is restarted. The cluster may be degraded, as long as it can spare each
-host. Processes that do not answer at the start are skipped, and listed at the end.
+		Long: `Restart one controller at a time, and then the nodes of one host at a time, spare
+nodes included. Each step drains the host, runs COMMAND, waits until the processes
+have restarted, caught up and warmed their storage, and undrains the host. If any
+of that fails, no further process is restarted. The cluster may be degraded, as long
+as it can spare each host. Processes that do not answer at the start are skipped,
+and listed at the end.
 
 COMMAND runs in sh on this machine, with CASCADE_KIND (controller or node),
 CASCADE_HOST, and CASCADE_IDS (separated by spaces) in its environment.`,

@@ -22,9 +22,11 @@ const defaultConfigPath = "/etc/cascade/" + config.FileName
 // serveContext is what a node or controller needs before it starts.
 type serveContext struct {
 	cluster *config.Cluster
-	id      string
-	network *network.Network
-	logger  *slog.Logger
+	// configPath is the file of cluster.
+	configPath string
+	id         string
+	network    *network.Network
+	logger     *slog.Logger
 	// emulation is nil outside a dev cluster.
 	emulation *emulation.Environment
 }
@@ -76,7 +78,7 @@ func (f *serveFlags) newLogHandler(output io.Writer) slog.Handler {
 }
 
 func (f *serveFlags) prepare(logger *slog.Logger) (prepared serveContext, err error) {
-	prepared.id, prepared.logger = f.id, logger.With("id", f.id)
+	prepared.configPath, prepared.id, prepared.logger = f.configPath, f.id, logger.With("id", f.id)
 	if prepared.cluster, err = config.Load(f.configPath); err != nil {
 		return prepared, err
 	}

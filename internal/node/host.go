@@ -45,6 +45,8 @@ type Options struct {
 	Network *network.Network
 	FS      vfs.FS
 	Logger  *slog.Logger
+	// LoadCluster, unless nil, reads the cluster file again. A spare node does so when it gets a shard.
+	LoadCluster func() (*config.Cluster, error)
 	// HostMarkPath, unless empty, is a file in memory for package hostmark.
 	HostMarkPath string
 	// HasOwnMemoryLimit says that no other node shares the memory limit of this process's control group.

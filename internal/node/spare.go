@@ -8,27 +8,36 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 )
+
+// directoryProbeInterval is how often a waiting spare node checks that it can write.
+const directoryProbeInterval = 5 * time.Second
 
 // spare runs a spare node: it waits for a shard, runs as an ordinary node of it, and after a release erases its data and waits again.
 type spare struct {
 	options   Options
 	spec      config.Node
 	directory datadir.Layout
+	startedAt time.Time
 
 	mutex      sync.Mutex
 	assignment *datadir.Assignment
+	// directoryError is nodeapi.SpareStatus.DirectoryError.
+	directoryError string
 	// endPhase ends the present wait or run.
 	endPhase context.CancelFunc
 }
 
 func runSpare(ctx context.Context, options Options, spec config.Node) error {
-	s := &spare{options: options, spec: spec, directory: datadir.Layout{FS: options.FS, Path: spec.DataDirectory}}
+	s := &spare{options: options, spec: spec, directory: datadir.Layout{FS: options.FS, Path: spec.DataDirectory}, startedAt: time.Now()}
 	for ctx.Err() == nil {
 		if err := s.runPhase(ctx); err != nil {
 			return err
@@ -55,7 +64,21 @@ func (s *spare) runPhase(ctx context.Context) error {
 	s.options.Logger.Info("running as a node of the assigned shard", "shard", assignment.Shard)
 	spec := s.spec
 	spec.Shard = assignment.Shard
+	if s.options.LoadCluster != nil { // The node may have waited through many changes of the settings and the accounts.
+		if s.options.Cluster, err = s.options.LoadCluster(); err != nil {
+			return err
+		}
+	}
 	return runHost(ctx, s.options, spec, s)
+}
+
+func (s *spare) probeDirectory() {
+	err := s.directory.CheckWritable()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.directoryError = ""; err != nil {
+		s.directoryError = err.Error()
+	}
 }
 
 // waitForAssignment opens only the admin listener, and no connection.
@@ -65,6 +88,14 @@ func (s *spare) waitForAssignment(ctx context.Context) error {
 		return fmt.Errorf("listen for admin requests: %w", err)
 	}
 	s.options.Logger.Info("waiting for a controller to assign a shard")
+	s.probeDirectory()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	probes.Go(func() {
+		for wakeup.Sleep(ctx, directoryProbeInterval) {
+			s.probeDirectory()
+		}
+	})
 	h, mux := &Host{Options: s.options, spec: s.spec}, http.NewServeMux()
 	s.registerRoutes(mux, h)
 	mux.HandleFunc("GET /healthz", serveHealth)
@@ -87,7 +118,10 @@ func (s *spare) registerRoutes(mux *http.ServeMux, h *Host) {
 	mux.Handle("GET "+nodeapi.SparePath, jsonhttp.Handle(func(*http.Request) (nodeapi.SpareStatus, error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		status := nodeapi.SpareStatus{ID: s.spec.ID, Role: h.getRole(), Promotable: h.getMembers()[s.spec.ID].Promotable}
+		status := nodeapi.SpareStatus{
+			ID: s.spec.ID, Build: shard.CurrentBuild, StartedAt: s.startedAt, DirectoryError: s.directoryError,
+			Role: h.getRole(), Promotable: h.getMembers()[s.spec.ID].Promotable,
+		}
 		if s.assignment != nil {
 			status.Assignment = &nodeapi.Assignment{Shard: s.assignment.Shard, ID: s.assignment.ID}
 			status.MayHaveFork = h.mayHaveFork()

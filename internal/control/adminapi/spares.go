@@ -1,5 +1,7 @@
 package adminapi
 
+import "time"
+
 // The events of automatic replacements.
 const (
 	EventReplacementStarted  = "replacement_started"
@@ -46,6 +48,9 @@ type SpareStatus struct {
 	State  SpareState `json:"state"`
 	// Shard is set in the state SpareMember.
 	Shard *int `json:"shard,omitempty"`
+	// IsRunning is true if the process answers, in any state. StartedAt is zero for one of a release before 0.6.0.
+	IsRunning bool      `json:"running,omitempty"`
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// Detail explains the state SpareUnusable.
 	Detail string `json:"detail,omitempty"`
 }

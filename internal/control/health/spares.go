@@ -19,9 +19,11 @@ func (o Observation) describeSpares() (statuses []adminapi.SpareStatus, warnings
 			wasRemoved[id] = true
 		}
 	}
+	defectiveHosts := make(map[string]bool)
 	for _, spare := range o.Spares.Spares {
 		node := spare.Node
 		status := adminapi.SpareStatus{ID: node.ID, Host: node.Host, Zone: node.Zone, Region: node.Region, State: adminapi.SpareUnusable}
+		status.IsRunning, status.StartedAt = spare.Reachable, spare.Status.StartedAt
 		switch shard, isMember := shards[node.ID]; {
 		case isMember:
 			status.State, status.Shard = adminapi.SpareMember, &shard.ID
@@ -33,6 +35,8 @@ func (o Observation) describeSpares() (statuses []adminapi.SpareStatus, warnings
 			status.State = adminapi.SpareFree
 		case spare.Status.Assignment != nil:
 			status.Detail = fmt.Sprintf("it holds data of shard=%d, which does not list it; if this lasts, stop it and empty its data directory", spare.Status.Assignment.Shard)
+		case spare.DescribeDefect() != "":
+			status.Detail, defectiveHosts[node.Host] = spare.DescribeDefect(), true
 		default:
 			status.Detail = "its host has a drained node, or a shard has yet to give it back"
 		}
@@ -40,6 +44,10 @@ func (o Observation) describeSpares() (statuses []adminapi.SpareStatus, warnings
 	}
 	if len(silentHosts) > 0 {
 		warnings = []string{"spare nodes are unreachable on " + joinNames(slices.Sorted(maps.Keys(silentHosts)))}
+	}
+	if len(defectiveHosts) > 0 {
+		warnings = append(warnings, "spare nodes on "+joinNames(slices.Sorted(maps.Keys(defectiveHosts)))+
+			" run an earlier release or cannot write to their data directories, and get no shard; `cascade status --json` has the causes under spares")
 	}
 	return statuses, warnings
 }

@@ -3,6 +3,7 @@ package nodeapi
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/model/shard"
@@ -25,6 +26,11 @@ type Assignment struct {
 // SpareStatus describes a spare node.
 type SpareStatus struct {
 	ID string `json:"id"`
+	// Build and StartedAt describe the process. They are zero before release 0.6.0.
+	shard.Build
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// DirectoryError says why a waiting node cannot write to its data directory, if it cannot.
+	DirectoryError string `json:"directory_error,omitempty"`
 	// Assignment is nil while the node waits for a shard.
 	Assignment *Assignment `json:"assignment,omitempty"`
 	// Role and Promotable are those of the last layout that the node has read, if any.

@@ -21,7 +21,7 @@ func newSpareView(shards []Shard, nodeCount int, hosts ...string) SpareView {
 	for _, host := range hosts {
 		for index := range nodeCount {
 			node := topology.NodeSpec{ID: fmt.Sprintf("%s-%d", host, index+1), Host: host, Zone: host[:1], Region: "home"}
-			view.Spares = append(view.Spares, Spare{Node: node, Reachable: true})
+			view.Spares = append(view.Spares, Spare{Node: node, Reachable: true, Status: nodeapi.SpareStatus{Build: shard.CurrentBuild}})
 		}
 	}
 	return advanceTime(view, 0)

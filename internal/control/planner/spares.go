@@ -21,6 +21,18 @@ type Spare struct {
 	Status    nodeapi.SpareStatus
 }
 
+// DescribeDefect says why a spare node that answers must get no shard, or returns "".
+// A process of an earlier release would run its shard with the cluster file that it read at its start, however long ago that was.
+func (s Spare) DescribeDefect() string {
+	switch {
+	case s.Status.MaxFormatVersion < shard.MaxFormatVersion:
+		return "it runs an earlier release, and may have outdated settings and accounts; upgrade and restart it, as `cascade rolling-restart` does"
+	case s.Status.DirectoryError != "":
+		return "it cannot write to its data directory: " + s.Status.DirectoryError
+	}
+	return ""
+}
+
 // SpareView is what the planner knows about the whole fleet when it uses spare nodes.
 type SpareView struct {
 	// Shards must have been read after Spares were polled.
@@ -134,7 +146,7 @@ func (v SpareView) ListFreeSpares() (free []topology.NodeSpec) {
 		}
 	}
 	for _, spare := range v.Spares {
-		if spare.Reachable && spare.Status.Assignment == nil && !isUsed[spare.Node.ID] && !isHostDrained[spare.Node.Host] {
+		if spare.Reachable && spare.Status.Assignment == nil && spare.DescribeDefect() == "" && !isUsed[spare.Node.ID] && !isHostDrained[spare.Node.Host] {
 			free = append(free, spare.Node)
 		}
 	}
@@ -159,7 +171,7 @@ func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
 		if !spare.Reachable {
 			continue
 		}
-		if shard, isMember := shards[id]; isMember && assignment == nil && shard.IsStoreCurrent() {
+		if shard, isMember := shards[id]; isMember && assignment == nil && spare.DescribeDefect() == "" && shard.IsStoreCurrent() {
 			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: nodeapi.Assignment{Shard: shard.ID}})
 		} else if !isMember && assignment != nil && slices.ContainsFunc(v.Shards, func(shard Shard) bool {
 			isCanceledChild := shard.Layout.Split.IsCanceled() && shard.IsStoreCurrent() && !spare.Status.MayHaveFork

@@ -28,7 +28,7 @@ func newSplitFleet(shardCount, nodeCount int) SpareView {
 	for _, model := range shards[0].Layout.ListNodes() {
 		for index := range nodeCount {
 			node := topology.NodeSpec{ID: fmt.Sprintf("spare-%s-%d", model.ID, index), Host: "spare-" + model.ID, Zone: model.Zone, Region: model.Region}
-			view.Spares = append(view.Spares, Spare{Node: node, Reachable: true})
+			view.Spares = append(view.Spares, Spare{Node: node, Reachable: true, Status: nodeapi.SpareStatus{Build: shard.CurrentBuild}})
 		}
 	}
 	return view
@@ -131,7 +131,7 @@ func TestChildTakesNumberOfCanceledSplitOnlyOnceItsNodesAreErased(t *testing.T) 
 			t.Fatalf("child=%d, error=%v; expected child=%d", child.ID, err, expected)
 		}
 	}
-	view.Spares[0].Status = nodeapi.SpareStatus{Assignment: &nodeapi.Assignment{Shard: 1}, MayHaveFork: true}
+	view.Spares[0].Status = nodeapi.SpareStatus{Build: shard.CurrentBuild, Assignment: &nodeapi.Assignment{Shard: 1}, MayHaveFork: true}
 	if requests := view.PlanSpareRequests(); len(requests) > 0 {
 		t.Fatalf("requests=%+v would erase a node that may have the fork", requests)
 	}

@@ -4,11 +4,16 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/shard"
 )
 
-const assignmentName = "assignment"
+const (
+	assignmentName = "assignment"
+	writeProbeName = "write-probe"
+)
 
 // Assignment is the shard that a controller has given to a spare node.
 type Assignment struct {
@@ -36,6 +41,20 @@ func (l Layout) WriteAssignment(assignment Assignment) error {
 		return fmt.Errorf("create data_directory=%s: %w", l.Path, err)
 	}
 	return fsutil.WriteFile(l.FS, l.join(assignmentName), encoded)
+}
+
+// CheckWritable creates the directory if needed, and writes and removes a file in it.
+func (l Layout) CheckWritable() error {
+	if err := fsutil.CreateDirectory(l.FS, l.Path); err != nil {
+		return err
+	}
+	path := l.join(writeProbeName)
+	file, err := l.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Close(), l.FS.Remove(path))
 }
 
 // EraseAssignment removes the replica, extraNames and then the assignment, from a directory that is not open. It keeps the quarantine.

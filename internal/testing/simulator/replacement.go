@@ -142,7 +142,7 @@ func (r *replacer) observeSpares() planner.SpareView {
 	for _, n := range r.spares {
 		spec := r.specs[n.index]
 		spec.Role, spec.Promotable = "", false
-		view.Spares = append(view.Spares, planner.Spare{Node: spec, Reachable: r.canPoll(n), Status: nodeapi.SpareStatus{ID: n.id, Assignment: r.assignments[n.id]}})
+		view.Spares = append(view.Spares, planner.Spare{Node: spec, Reachable: r.canPoll(n), Status: nodeapi.SpareStatus{ID: n.id, Build: shard.CurrentBuild, Assignment: r.assignments[n.id]}})
 	}
 	return view
 }

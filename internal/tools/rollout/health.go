@@ -19,13 +19,17 @@ type observation struct {
 	// groups has the group of each controller.
 	groups    map[string]string
 	shards    []adminapi.ShardStatus
+	spares    []adminapi.SpareStatus
 	splits    []adminapi.SplitStatus
 	processes map[string]process
 }
 
 // process is what a rollout needs to know of a controller or a node.
 type process struct {
+	// startedAt is zero for a spare node if it or the controller runs a release before 0.6.0.
 	startedAt time.Time
+	// isSpare is true for a node that serves no slots, and needs no drain.
+	isSpare bool
 	// failure says why the process does not answer, and delay why it does not serve at full speed.
 	failure, delay error
 }
@@ -44,11 +48,23 @@ func (r Rollout) observeCluster(ctx context.Context) (observation, error) {
 		current.controllers, current.processes[controller.ID] = append(current.controllers, status), observed
 	}
 	status, err := r.Admin.GetStatus(ctx)
-	current.shards, current.splits = status.Shards, status.Splits
+	current.shards, current.spares, current.splits = status.Shards, status.Spares, status.Splits
 	for _, node := range current.listNodes() {
-		current.processes[node.ID] = describeNode(node)
+		if node.Member != nil {
+			current.processes[node.ID] = describeNode(*node.Member)
+		} else {
+			current.processes[node.ID] = describeSpare(*node.Spare)
+		}
 	}
 	return current, err
+}
+
+func describeSpare(spare adminapi.SpareStatus) process {
+	observed := process{startedAt: spare.StartedAt, isSpare: true}
+	if !spare.IsRunning && spare.State != adminapi.SpareFree { // A controller of release 0.5.0 reports only the state.
+		observed.failure = fmt.Errorf("spare node=%s has state=%s and detail=%q", spare.ID, spare.State, spare.Detail)
+	}
+	return observed
 }
 
 func describeNode(node adminapi.NodeStatus) process {
@@ -64,11 +80,13 @@ func describeNode(node adminapi.NodeStatus) process {
 	return observed
 }
 
-func (o observation) listNodes() (nodes []adminapi.NodeStatus) {
-	for _, shardStatus := range o.shards {
-		nodes = append(nodes, shardStatus.Nodes...)
-	}
-	return nodes
+func (o observation) listNodes() []adminapi.NodeProcess {
+	return adminapi.Status{Shards: o.shards, Spares: o.spares}.ListProcesses()
+}
+
+// selectMembers returns those of ids that are not spare nodes.
+func (o observation) selectMembers(ids []string) []string {
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return o.processes[id].isSpare })
 }
 
 // checkRunning expects every process of steps to answer. One that has failed since
@@ -110,7 +128,7 @@ func (o observation) checkSafety(step Step) error {
 // checkUndrained refuses a step that would end an operator's drain, or that of a failed step.
 func (o observation) checkUndrained(step Step) error {
 	for _, node := range o.listNodes() {
-		if node.Drained && slices.Contains(step.IDs, node.ID) {
+		if node.Member != nil && node.Member.Drained && slices.Contains(step.IDs, node.ID) {
 			return fmt.Errorf("node=%s is drained: undrain, stop or remove it first", node.ID)
 		}
 	}
@@ -123,6 +141,7 @@ func (o observation) checkRestarted(step Step, before observation) error {
 		switch observed := o.processes[id]; {
 		case observed.failure != nil:
 			return observed.failure
+		case observed.isSpare && observed.startedAt.IsZero(): // The controllers give no shard to a spare node of an earlier release.
 		case observed.startedAt.Equal(before.processes[id].startedAt):
 			return fmt.Errorf("the command succeeded, but %s=%s has not restarted", step.Kind, id)
 		case observed.delay != nil:

@@ -52,10 +52,10 @@ func (s Step) GetName() string {
 	return s.Host
 }
 
-// listDrainTargets leaves out the skipped nodes, for which an undrain would wait.
-func (s Step) listDrainTargets() []string {
-	if len(s.SkippedIDs) > 0 || s.isStoreExposed {
-		return s.IDs
+// listDrainTargets leaves out the spare nodes, and the skipped nodes, for which an undrain would wait.
+func (s Step) listDrainTargets(current observation) []string {
+	if members := current.selectMembers(s.IDs); len(members) == 0 || len(current.selectMembers(s.SkippedIDs)) > 0 || s.isStoreExposed {
+		return members
 	}
 	return []string{s.Host}
 }
@@ -114,11 +114,11 @@ func (r Rollout) checkPlan(ctx context.Context, current observation, steps []Ste
 		}
 	}
 	for _, split := range current.splits {
-		if split.Phase != topology.SplitCanceled && r.Only != KindController {
-			return fmt.Errorf("the split of shard=%d is %s, and the plan would miss its nodes; wait for operation=%s, or cancel it", split.Source, split.Phase, split.Operation)
+		if split.Phase != topology.SplitCanceled && split.Phase != topology.SplitDone && r.Only != KindController {
+			return fmt.Errorf("the split of shard=%d is %s, and its new nodes cannot be drained; wait for operation=%s, or cancel it", split.Source, split.Phase, split.Operation)
 		}
 	}
-	if skippedIDs := steps[0].SkippedIDs; r.From != "" && len(skippedIDs) > 0 {
+	if skippedIDs := current.selectMembers(steps[0].SkippedIDs); r.From != "" && len(skippedIDs) > 0 {
 		// Whatever stopped it in the last run could stop the next process too.
 		return fmt.Errorf("%w; start it, or continue from the next step", current.processes[skippedIDs[0]].failure)
 	}
@@ -129,7 +129,7 @@ func (r Rollout) checkPlan(ctx context.Context, current observation, steps []Ste
 		if err := current.checkUndrained(step); err != nil {
 			return err
 		}
-		for _, target := range step.listDrainTargets() {
+		for _, target := range step.listDrainTargets(current) {
 			if _, err := r.Admin.Submit(ctx, adminapi.Request{Kind: adminapi.KindDrain, Target: target, DryRun: true}); err != nil {
 				return err
 			}
@@ -153,7 +153,7 @@ func (r Rollout) listSteps(current observation) (steps []Step) {
 	}
 	isControllerDown := slices.ContainsFunc(steps, func(step Step) bool { return len(step.SkippedIDs) > 0 })
 	nodes := current.listNodes()
-	slices.SortStableFunc(nodes, func(a, b adminapi.NodeStatus) int { return strings.Compare(a.Host, b.Host) })
+	slices.SortStableFunc(nodes, func(a, b adminapi.NodeProcess) int { return strings.Compare(a.Host, b.Host) })
 	for index, node := range nodes {
 		if index == 0 || node.Host != nodes[index-1].Host {
 			hasController := slices.ContainsFunc(r.Controllers, func(controller Controller) bool { return controller.Host == node.Host })
@@ -172,12 +172,13 @@ func (r Rollout) listSteps(current observation) (steps []Step) {
 func (r Rollout) Run(ctx context.Context, steps []Step) error {
 	for index, step := range steps {
 		remedy := fmt.Sprintf("continue with --from %s", step.GetName())
-		if step.Kind == KindNode {
-			remedy = fmt.Sprintf("run `cascade undrain %s`, and %s", step.Host, remedy)
-		}
-		for _, phase := range r.listPhases(step, steps) {
+		var before observation
+		for _, phase := range r.listPhases(step, steps, &before) {
 			r.Report(fmt.Sprintf("[%d/%d] %s: %s", index+1, len(steps), step.GetName(), phase.name))
 			if err := phase.run(ctx); err != nil {
+				if step.Kind == KindNode && len(step.listDrainTargets(before)) > 0 {
+					remedy = fmt.Sprintf("run `cascade undrain %s`, and %s", step.Host, remedy)
+				}
 				return fmt.Errorf("stopped at %s: %s: %w; correct that, %s", step, phase.name, err, remedy)
 			}
 		}
@@ -190,10 +191,10 @@ type phase struct {
 	run  func(context.Context) error
 }
 
-func (r Rollout) listPhases(step Step, plan []Step) []phase {
-	var before observation
+// listPhases returns phases of which the first sets before. A spare node may have joined a shard since the plan.
+func (r Rollout) listPhases(step Step, plan []Step, before *observation) []phase {
 	check := phase{"check that the step is safe", func(ctx context.Context) (err error) {
-		before, err = r.waitUntil(ctx, func(current observation) error {
+		*before, err = r.waitUntil(ctx, func(current observation) error {
 			return cmp.Or(current.checkRunning(plan...), current.checkSafety(step))
 		})
 		return cmp.Or(err, before.checkUndrained(step))
@@ -207,7 +208,7 @@ func (r Rollout) listPhases(step Step, plan []Step) []phase {
 		return nil
 	}}
 	wait := phase{"wait for the restarted processes", func(ctx context.Context) error {
-		_, err := r.waitUntil(ctx, func(current observation) error { return current.checkRestarted(step, before) })
+		_, err := r.waitUntil(ctx, func(current observation) error { return current.checkRestarted(step, *before) })
 		return err
 	}}
 	switch {
@@ -216,12 +217,12 @@ func (r Rollout) listPhases(step Step, plan []Step) []phase {
 	case step.Kind == KindController:
 		return []phase{check, restart, wait}
 	}
-	return []phase{check, r.buildOperation(adminapi.KindDrain, step), restart, wait, r.buildOperation(adminapi.KindUndrain, step)}
+	return []phase{check, r.buildOperation(adminapi.KindDrain, step, before), restart, wait, r.buildOperation(adminapi.KindUndrain, step, before)}
 }
 
-func (r Rollout) buildOperation(kind adminapi.Kind, step Step) phase {
+func (r Rollout) buildOperation(kind adminapi.Kind, step Step, before *observation) phase {
 	return phase{string(kind), func(ctx context.Context) error {
-		for _, target := range step.listDrainTargets() {
+		for _, target := range step.listDrainTargets(*before) {
 			request := adminapi.Request{Kind: kind, Target: target, Reason: "rolling restart", TimeoutMs: r.Timeout.Milliseconds()}
 			if _, err := r.Admin.Execute(ctx, request, nil); err != nil {
 				return err

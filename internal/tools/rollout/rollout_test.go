@@ -101,7 +101,7 @@ func TestNodeStepSparesItsControllerWhileAnotherIsDown(t *testing.T) {
 		shards:    []adminapi.ShardStatus{{Nodes: []adminapi.NodeStatus{{ID: "voter", Host: "a"}}}},
 		processes: map[string]process{"c2": {failure: context.DeadlineExceeded}},
 	})
-	if targets := steps[0].listDrainTargets(); !slices.Equal(targets, []string{"voter"}) {
+	if targets := steps[0].listDrainTargets(observation{}); !slices.Equal(targets, []string{"voter"}) {
 		t.Errorf("targets=%v; expected only the host's node, since the store needs its controller", targets)
 	}
 }
