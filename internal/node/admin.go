@@ -104,7 +104,8 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 	status.Location = h.getLocation()
 	h.viewFilter.describeViews(&status)
 	status.SignedRecoveryEpoch = h.evidence.get().Proof.GetHistory().OriginEpoch
-	status.SplitChildren = h.listChildShards(h.routes.Load())
+	routes := h.routes.Load()
+	status.SplitChildren, status.RoutedSplits = h.listChildShards(routes), routes.ListSplits(h.spec.Shard)
 	status.IsSyncStalled = h.syncStall.isStalled.Load()
 	status.OutdatedReader = h.outdatedReader.getBuild()
 	status.Disk, status.Clock = h.diskReport.get(), h.shardClock.Read()

@@ -45,12 +45,11 @@ func (r *ReplicaRuntime) runCleanup(ctx context.Context) error {
 	return nil
 }
 
-// areForksComplete reports whether ownership has forks, storage has applied them, and each child of this shard has elected a primary.
+// areForksComplete reports whether ownership has forks, storage has applied them, and no child of this shard needs its copy (H9).
 func (r *ReplicaRuntime) areForksComplete(ownership *split.Ownership) bool {
 	routes := r.host.routes.Load()
 	for _, fork := range ownership.ListForks() {
-		isElected := routes != nil && fork.Child < len(routes.Shards) && routes.Shards[fork.Child].Primary != ""
-		if fork.Last.Sequence > r.engine.AppliedSequence() || fork.Source == r.host.spec.Shard && !isElected {
+		if fork.Last.Sequence > r.engine.AppliedSequence() || fork.Source == r.host.spec.Shard && !routes.IsDetachedChild(fork.Child) {
 			return false
 		}
 	}

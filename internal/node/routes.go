@@ -52,6 +52,8 @@ func (h *Host) getConnectivity() server.Connectivity {
 	switch {
 	case !h.hasLostShard():
 		return server.Connected
+	case h.store.IsRefused(): // A node that was removed while it was down never learns its shard's primary again.
+		return server.Isolated
 	case h.routes.ReachesOtherShard():
 		return server.ShardUnreachable
 	default:

@@ -16,6 +16,7 @@ import (
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/discovery"
 )
 
 // directoryProbeInterval is how often a waiting spare node checks that it can write.
@@ -96,7 +97,7 @@ func (s *spare) waitForAssignment(ctx context.Context) error {
 			s.probeDirectory()
 		}
 	})
-	h, mux := &Host{Options: s.options, spec: s.spec}, http.NewServeMux()
+	h, mux := &Host{Options: s.options, spec: s.spec, routes: discovery.NewTable(s.options.Cluster.ID, s.spec.Shard, nil)}, http.NewServeMux()
 	s.registerRoutes(mux, h)
 	mux.HandleFunc("GET /healthz", serveHealth)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {

@@ -52,6 +52,9 @@ func (t *task) splitShard(ctx context.Context) error {
 			t.step.Split.Fork = state.Fork.Last
 			t.publish()
 		}
+		if state.Phase == topology.SplitDone { // watchSplits detaches the child, if that must wait.
+			return "", nil
+		}
 		return pending, nil
 	})
 }
@@ -63,6 +66,7 @@ func (c *controller) advanceSplit(ctx context.Context, childID int) (state *topo
 		if state = view.Child.Layout.Split; err != nil {
 			return state, "", err
 		}
+		c.announceStore(ctx, view.Child)
 		action := view.Advance()
 		if action.IsFork || action.IsAbort {
 			result, err := c.callSource(ctx, view, action)
@@ -80,11 +84,22 @@ func (c *controller) advanceSplit(ctx context.Context, childID int) (state *topo
 	}
 }
 
+// announceStore tells the empty nodes of a child without slots, which the monitor omits, where a standby group's store is.
+func (c *controller) announceStore(ctx context.Context, child planner.Shard) {
+	for id, node := range child.Layout.Nodes {
+		if child.Layout.Split.AwaitsFork() && child.NeedsStoreAddress(id) {
+			if err := c.fenceReturningNode(ctx, child, node); err != nil {
+				c.Logger.Warn("a node of a new shard did not adopt the store; the next round retries", "node", id, "error", err)
+			}
+		}
+	}
+}
+
 // observeSplit also returns the document of the split's operation, if that was needed.
 func (c *controller) observeSplit(ctx context.Context, childID int) (view planner.SplitView, operation metadata.Document, err error) {
 	child, err := c.store.ReadShard(ctx, childID)
 	state := child.Layout.Split
-	if view.Child.Shard = child; err != nil || !state.IsUnfinished() {
+	if view.Child.Shard = child; err != nil || !child.Layout.HasSplitSteps() {
 		return view, operation, err
 	}
 	source, err := c.fleet.readOne(ctx, state.Source)
@@ -168,7 +183,7 @@ func (c *controller) watchSplits(ctx context.Context) {
 		var group sync.WaitGroup
 		for id, stored := range c.fleet.getEvery() {
 			state := stored.Layout.Split
-			if !state.IsUnfinished() || !c.election.isLeader() || c.checkInCharge() != nil ||
+			if !stored.Layout.HasSplitSteps() || !c.election.isLeader() || c.checkInCharge() != nil ||
 				slices.ContainsFunc(running, func(operation adminapi.Operation) bool { return isRunningSplit(operation, *state) }) {
 				continue
 			}

@@ -16,7 +16,7 @@ func (c *controller) observeForks(ctx context.Context, stored fleet, shards []pl
 	every := slices.DeleteFunc(c.observer.observe(ctx, stored, monitorInterval), func(other planner.Shard) bool {
 		return slices.ContainsFunc(shards, func(shard planner.Shard) bool { return shard.ID == other.ID })
 	})
-	return planner.NewForkView(append(every, shards...), c.Cluster.ShardCount)
+	return planner.NewForkView(append(every, shards...), c.Cluster.ShardCount).ImposeLostSplits()
 }
 
 // addPartners returns shards, which has the one that request names, with those that must be recovered together with it.
@@ -60,11 +60,13 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 			return planWithdrawal(request, step, shard)
 		}
 		step.Forks, step.SharedFrames = view.ListForksOf(shard.ID), frames[shard.ID]
+		step.SharedFrames.KeepsSource = step.SharedFrames.KeepsSource || view.IsAttached(shard.ID) // frames lacks a shard whose record is only rebuilt.
 		if err := c.planRecovery(ctx, request, step, shard); err != nil || step.Recovery == nil {
 			return err
 		}
 		lines, err := view.DescribeSplitsOf(shard, request)
-		step.Changes = append(step.Changes, lines...)
+		// Each revision of the plan repeats the warnings.
+		step.Changes, step.SharedFrames.Warnings = append(step.Changes, lines...), slices.Concat(step.SharedFrames.Warnings, lines)
 		return err
 	})
 }

@@ -48,7 +48,7 @@ func (o Observation) BuildStatus() adminapi.Status {
 	status.Store, status.Warnings = o.describeStore()
 	spares, spareWarnings := o.describeSpares()
 	status.Spares, status.Splits = spares, o.describeSplits()
-	status.Warnings = slices.Concat(status.Warnings, o.listUnsharedHistories(), spareWarnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
+	status.Warnings = slices.Concat(status.Warnings, o.listUnsharedHistories(), o.listHiddenChildren(), spareWarnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
 		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards), listClockWarnings(status.Shards, o.ControllerID))
 	return status
 }

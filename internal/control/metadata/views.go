@@ -61,7 +61,7 @@ func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onC
 		for _, entry := range changes.entries {
 			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < hashslot.Count && next.Slots != nil {
 				// Voters write their shard's route, and one of them must not stop the routes of the others.
-				if err := updateRoutes(next, shard, name, entry); err != nil {
+				if err := updateRoutes(next, shard, name, entry, changes.isComplete); err != nil {
 					s.logger.Warn("ignoring an invalid route", "shard", shard, "error", err)
 				}
 			}
@@ -85,8 +85,8 @@ func (s *Store) isClusterRecord(entry *mvccpb.KeyValue) bool {
 	return string(entry.Key) == s.prefix+clusterKey
 }
 
-// updateRoutes applies the key of shard that has name to routes, which is a clone.
-func updateRoutes(routes *topology.Routes, shard int, name string, entry *mvccpb.KeyValue) error {
+// updateRoutes applies the key of shard that has name to routes, which is a clone. isComplete is true if entry is part of a read of all keys, in their order.
+func updateRoutes(routes *topology.Routes, shard int, name string, entry *mvccpb.KeyValue, isComplete bool) error {
 	if name == slotsName {
 		var received hashslot.Ranges
 		err := cmp.Or(decode(entry, &received), received.Validate())
@@ -97,10 +97,14 @@ func updateRoutes(routes *topology.Routes, shard int, name string, entry *mvccpb
 	}
 	route := *routes.AddShard(shard)
 	err := updateRoute(&route, name, entry)
-	if err == nil {
-		routes.Shards[shard] = route
+	if err != nil || name == nodesName && len(route.Nodes) == 0 && shard >= routes.Slots.InitialShardCount && len(routes.Slots.ListRanges(shard)) > 0 {
+		return err // Only an old copy of the store calls a split canceled whose child has slots.
 	}
-	return err
+	if name == nodesName && isComplete {
+		route.Source = nil // Its key follows, unless it has been deleted.
+	}
+	routes.Shards[shard] = route
+	return nil
 }
 
 // updateRoute sets the part of r that is stored under name.

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/cascade/internal/base/wakeup"
 )
@@ -67,6 +69,16 @@ func (s *Store) watch(ctx context.Context, prefix string, apply func(update) err
 			s.logger.Info("store watch interrupted; retrying", "prefix", prefix, "error", err)
 		}
 	}
+}
+
+// IsRefused reports whether the store denies a watch to this process's identity.
+func (s *Store) IsRefused() bool {
+	for _, value := range s.watchErrors.Range {
+		if err, isError := value.(error); isError && status.Code(err) == codes.PermissionDenied {
+			return true
+		}
+	}
+	return false
 }
 
 // GetWatchError returns why a watch could not resume on any member, or nil if all have.

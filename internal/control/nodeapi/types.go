@@ -84,6 +84,8 @@ type NodeStatus struct {
 	SpareMembers []topology.NodeSpec `json:"spare_members,omitempty"`
 	// SplitChildren lists the shards that follow this one, by the node's routes. Any of them may have forked.
 	SplitChildren []int `json:"split_children,omitempty"`
+	// RoutedSplits describes those splits, and the one that creates this shard, as far as the routes have their slots.
+	RoutedSplits []topology.RoutedSplit `json:"routed_splits,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
 	// SignedRecoveryEpoch is the epoch of Route.SignedRecovery, with which the node fences voters of earlier histories.

@@ -108,7 +108,7 @@ func (v ForkView) PlanSharedFrames(request adminapi.Request, sources RecoverySou
 	for _, requested := range v.listRequestedSplits() {
 		if planned, isForced := frames[requested.Child]; isForced {
 			_, isSettled := v.findSettledLog(requested, requested.Source, sources)
-			planned.KeepsSource = !isSettled || planned.End.Sequence > 0
+			planned.KeepsSource = v.IsAttached(requested.Child) || !isSettled || planned.End.Sequence > 0
 			frames[requested.Child] = planned
 		}
 	}
@@ -264,14 +264,6 @@ func (v ForkView) findShard(shardID int) Shard {
 	return Shard{ID: shardID}
 }
 
-// listUnconfirmedVoters returns the unreachable voters that confirmed does not name as stopped.
-func (s Shard) listUnconfirmedVoters(confirmed []string) []topology.NodeSpec {
-	return s.selectNodes(func(node topology.NodeSpec) bool {
-		return isVoter(node) && !s.Health[node.ID].Reachable &&
-			!slices.ContainsFunc(confirmed, func(target string) bool { return namesNode(target, node, s.Layout.Nodes) })
-	})
-}
-
 // listRequestedSplits returns those that have forked, or that a forced failover of their source makes fork.
 func (v ForkView) listRequestedSplits() (requests []split.Split) {
 	for _, fork := range v.forks {
@@ -302,6 +294,6 @@ func ReopenSplit(source, child Shard, frames adminapi.SharedFrames) SplitAction 
 		return SplitAction{}
 	}
 	return SplitView{Source: source, Child: child}.editLayout(func(layout *topology.Layout, state *topology.SplitState) {
-		state.Phase, layout.Source = topology.SplitForked, &topology.SplitSource{Shard: source.ID}
+		state.Phase, layout.Source = topology.SplitForked, &topology.SplitSource{Shard: source.ID, Split: &state.Split}
 	})
 }

@@ -36,7 +36,7 @@ type SplitView struct {
 	Now       time.Time
 }
 
-// SplitAction is what a split needs next. It is zero once the split is done or canceled.
+// SplitAction is what a split needs next. It is zero once the child is detached, or the split canceled.
 type SplitAction struct {
 	// Layout, unless nil, must replace the child's by compare-and-swap. If it starts SplitForking, the operation must be unchanged too.
 	Layout *topology.Layout
@@ -52,11 +52,11 @@ type SplitAction struct {
 func (v SplitView) Advance() SplitAction {
 	state := v.Child.Layout.Split
 	switch fork := FindFork(ListForks([]Shard{v.Source, v.Child}), v.Child.ID); {
-	case !state.IsUnfinished():
+	case !v.Child.Layout.HasSplitSteps():
 		return SplitAction{}
 	case !v.Child.IsStoreCurrent():
 		return SplitAction{Pending: "the new shard's nodes follow a later layout than the store's; if this lasts, run `cascade recover-store`"}
-	case state.Phase == topology.SplitForked:
+	case state.Phase == topology.SplitForked || state.Phase == topology.SplitDone:
 		return v.finish()
 	case fork != nil:
 		return v.ApplyResult(split.Result{Fork: fork})
@@ -120,7 +120,16 @@ func (v SplitView) describeCancellation() string {
 	if source.Rule != child.Rule || source.GetPrimaryRegion() != child.GetPrimaryRegion() {
 		return cmp.Or(child.Split.CancelReason, v.EndReason, fmt.Sprintf("the rule or the primary region of shard %d has changed", v.Source.ID))
 	}
+	// Only the record of a forced failover ends a fence, and a source that has a primary again gets none.
+	if fenced := v.Child.selectNodes(v.Child.hasAdoptedOtherStore); len(fenced) > 0 {
+		return cmp.Or(child.Split.CancelReason, v.EndReason, fmt.Sprintf("a forced failover has fenced node=%s, and has not finished", fenced[0].ID))
+	}
 	return cmp.Or(child.Split.CancelReason, v.EndReason)
+}
+
+func (s Shard) hasAdoptedOtherStore(node topology.NodeSpec) bool {
+	health := s.Health[node.ID]
+	return health.Reachable && health.Status.Durable.StoreID != "" && health.Status.Durable.StoreID != s.Record.StoreID
 }
 
 // isCopied reports whether a node of the child has caught up, in this process.
@@ -132,7 +141,7 @@ func (s Shard) isCopied(node topology.NodeSpec) bool {
 }
 
 // describePendingCopy says why the split should not fork yet. It waits for every node that runs, so that each region can
-// read the moved slots at once. It does without those that are down, if the others survive one more failure.
+// read the moved slots at once. It does without those that are down, if the others survive one more failure, and each region has a copy.
 func (v SplitView) describePendingCopy() string {
 	child := v.Child
 	isLost := func(node topology.NodeSpec) bool {
@@ -159,7 +168,7 @@ func (v SplitView) describePendingCopy() string {
 			statuses = append(statuses, health.Status)
 		}
 	}
-	if err := cmp.Or(nodeapi.CheckSplitReadiness(child.Layout.Split.Split, statuses, v.Source.findLowestVoterLag()), v.Source.checkClientsFollowSplits()); err != nil {
+	if err := cmp.Or(v.checkRegionsCopied(), nodeapi.CheckSplitReadiness(child.Layout.Split.Split, statuses, v.Source.findLowestVoterLag()), v.Source.checkClientsFollowSplits()); err != nil {
 		return "waiting to fork: " + err.Error()
 	}
 	return ""
@@ -215,7 +224,7 @@ func (s Shard) checkClientsFollowSplits() error {
 	return nil
 }
 
-// finish detaches the child from the source once it commits, and no node that answers still needs the source's frames.
+// finish ends the split once the child commits, and no node that answers still needs the source's frames. It detaches the child when H9 allows.
 func (v SplitView) finish() SplitAction {
 	child := v.Child
 	if !child.IsWritable() {
@@ -229,16 +238,22 @@ func (v SplitView) finish() SplitAction {
 			return SplitAction{Pending: fmt.Sprintf("shard %d serves the slots; waiting for %s to follow its primary", child.ID, node.ID)}
 		}
 	}
+	err := v.checkRegionsDetachable()
+	if err != nil && child.Layout.Split.Phase == topology.SplitDone {
+		return SplitAction{Pending: fmt.Sprintf("shard %d keeps the moved keys and its log: %v", v.Source.ID, err)}
+	}
 	return v.editLayout(func(layout *topology.Layout, state *topology.SplitState) {
-		state.Phase, layout.Source = topology.SplitDone, nil
+		if state.Phase = topology.SplitDone; err == nil {
+			layout.Source = nil
+		}
 	})
 }
 
-// Describe returns the status of the split, and false once it is done, or canceled without spare nodes.
+// Describe returns the status of the split, and false once its child is detached, or it is canceled without spare nodes.
 func (v SplitView) Describe() (adminapi.SplitStatus, bool) {
 	layout := v.Child.Layout
 	state := layout.Split
-	if !state.IsUnfinished() && (!state.IsCanceled() || len(layout.Withdrawn) == 0) {
+	if !layout.HasSplitSteps() && (!state.IsCanceled() || len(layout.Withdrawn) == 0) {
 		return adminapi.SplitStatus{}, false
 	}
 	status := adminapi.SplitStatus{

@@ -229,16 +229,16 @@ func TestForcedFailoverImposesOnlySplitThatMayHaveForked(t *testing.T) {
 	}
 }
 
-func TestForcedFailoverNeedsStoppedChildThatStoreHasLost(t *testing.T) {
-	view := newReadySplit(t)
-	source := changeHealth(view.Source, "east-relay1", func(health *Health) { health.Status.SplitChildren = []int{1} })
-	child := setCondition(view.Child, Down, listIDs(view.Child.selectNodes(isVoter))...)
-	child.Record, child.Layout.Split = shard.Record{}, nil
-	for confirmed, isAllowed := range map[string]bool{"v1": false, "a": false, "home": true} {
-		_, err := NewForkView([]Shard{source, child}, 1).DescribeSplitsOf(source, adminapi.Request{ConfirmStopped: []string{confirmed}})
-		if (err == nil) != isAllowed {
-			t.Errorf("confirm_stopped=%s: error=%v, expected to be allowed: %t", confirmed, err, isAllowed)
-		}
+// A joint recovery has fenced the child's nodes, and has failed before it stored anything. The source has a primary again.
+func TestSplitEndsAfterFailedRecoveryHasFencedItsChild(t *testing.T) {
+	view := newReadySplit(t).withPhase(topology.SplitForking)
+	for id := range view.Child.Health {
+		view.Child = changeHealth(view.Child, id, func(health *Health) {
+			health.Status.State, health.Status.Durable.StoreID = shard.StateStarting, "recovery"
+		})
+	}
+	if action := view.Advance(); !action.IsAbort {
+		t.Errorf("action=%+v, expected an abort", action)
 	}
 }
 

@@ -176,7 +176,7 @@ func StartSplit(source, child Shard, slots hashslot.Ranges, id, operationID, sto
 	child.Record = shard.Record{
 		Revision: child.Record.Revision, StoreID: storeID, Epoch: request.ChildEpoch, Configuration: durability.Configuration{Rule: child.Layout.Rule}, SplitID: id,
 	}
-	child.Layout.Source = &topology.SplitSource{Shard: source.ID, FirstPrimary: child.Layout.PreferredPrimary}
+	child.Layout.Source = &topology.SplitSource{Shard: source.ID, FirstPrimary: child.Layout.PreferredPrimary, Split: &request}
 	child.Layout.Split = &topology.SplitState{Split: request, Phase: topology.SplitCopying, OperationID: operationID}
 	return child.Shard
 }

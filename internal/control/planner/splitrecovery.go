@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -71,40 +72,30 @@ func (v ForkView) LacksSlots(shardID int, request adminapi.Request) bool {
 	return v.IsUnforkedChild(shardID) || !isCommitted && (request.Shard != nil || v.findShard(shardID).IsStoreCurrent())
 }
 
-// DescribeSplitsOf lists what a forced failover of source does to its unfinished splits. It refuses if a child
-// may have forked with slots that nobody reachable knows, and the request does not confirm that its voters are stopped.
+// DescribeSplitsOf lists what a forced failover of source does to its unfinished splits. It refuses if one
+// may have forked and cannot be imposed, unless the request accepts that.
 func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (lines []string, err error) {
-	isRecorded := make(map[int]bool)
+	const imposition = "warning: the log may have forked, so shard %d gets its slots in any case"
 	for _, child := range v.shards {
-		state := child.Layout.Split
-		if isRecorded[child.ID] = state != nil && child.IsStoreCurrent() && source.IsStoreCurrent(); !isRecorded[child.ID] || !state.AwaitsFork() ||
-			state.Source != source.ID || !v.IsUnforkedChild(child.ID) {
-			continue
-		}
-		if state.Phase == topology.SplitCopying {
+		state, fork := child.Layout.Split, FindFork(v.forks, child.ID)
+		isRecorded := state.AwaitsFork() && state.Source == source.ID && child.IsStoreCurrent() && source.IsStoreCurrent()
+		switch {
+		case isRecorded && fork == nil && state.Phase == topology.SplitCopying:
 			lines = append(lines, fmt.Sprintf("cancel the split into shard %d", child.ID))
-		} else {
-			lines = append(lines, fmt.Sprintf("warning: the log may have forked, so shard %d gets its slots in any case", child.ID))
+		case isRecorded && fork == nil, fork != nil && fork.Source == source.ID && FindFork(v.committedForks, child.ID) == nil:
+			lines = append(lines, fmt.Sprintf(imposition, child.ID))
 		}
 	}
-	for _, node := range source.Layout.ListNodes() {
-		for _, childID := range source.Health[node.ID].Status.SplitChildren {
-			if source.Health[node.ID].Reachable && !isRecorded[childID] && v.IsUnforkedChild(childID) && !request.DryRun {
-				err = cmp.Or(err, v.checkChildStopped(childID, request.ConfirmStopped))
-			}
+	for _, lost := range v.listLostSplits() {
+		switch {
+		case lost.Source != source.ID:
+		case request.AllowUnshared || request.DryRun:
+			lines = append(lines, "warning: "+v.describeUnknownFork(lost))
+		default:
+			err = cmp.Or(err, errors.New(v.describeUnknownFork(lost)))
 		}
 	}
 	return lines, err
-}
-
-func (v ForkView) checkChildStopped(childID int, confirmed []string) error {
-	child := v.findShard(childID)
-	unconfirmed := child.listUnconfirmedVoters(confirmed)
-	if voterCount := len(child.selectNodes(isVoter)); 2*len(unconfirmed) < voterCount || voterCount == 0 && len(confirmed) > 0 {
-		return nil
-	}
-	return fmt.Errorf("shard=%d was copying this shard, and may have taken slots from it; start its voters=%v, or stop them and name their zones or region with --confirm-stopped",
-		childID, listIDs(unconfirmed))
 }
 
 // SettleSplit returns the step that keeps the split of child from changing while its source is recovered by force.
@@ -153,7 +144,7 @@ func (p *RecoveryPlan) KeepForks(shardID int, forks []split.Fork, frames adminap
 		p.Record.SplitID = own.ID
 		p.Layout.Source, p.Layout.Split = nil, &topology.SplitState{Split: own.Split, Phase: topology.SplitDone, Fork: own}
 		if frames.KeepsSource {
-			p.Layout.Source, p.Layout.Split.Phase = &topology.SplitSource{Shard: own.Source}, topology.SplitForked
+			p.Layout.Source, p.Layout.Split.Phase = &topology.SplitSource{Shard: own.Source, Split: &own.Split}, topology.SplitForked
 		}
 	}
 }

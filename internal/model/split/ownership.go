@@ -119,7 +119,7 @@ func (o *Ownership) TranslateToken(token gtid.Token) (gtid.GTID, bool) {
 	if fork == nil {
 		return gtid.GTID{}, false
 	}
-	if token.Compare(fork.Last) > 0 && !fork.IsImposed {
+	if token.Compare(fork.Last) > 0 && !fork.IsImposed && !token.Epoch.IsForeignTo(fork.Last.Epoch) {
 		return fork.Last, true
 	}
 	return token.GTID, true

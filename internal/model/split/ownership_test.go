@@ -49,6 +49,13 @@ func TestTokenOfAncestorEndsAtItsFork(t *testing.T) {
 	}
 }
 
+func TestTokenOfAnotherClusterIsNotTakenForTheFork(t *testing.T) {
+	foreign := gtid.Token{GTID: gtid.GTID{Epoch: testForks[1].Last.Epoch + 1<<31, Sequence: 15}}
+	if actual, _ := NewOwnership(3, 1, testForks).TranslateToken(foreign); actual != foreign.GTID {
+		t.Errorf("token=%s becomes gtid=%s; expected it unchanged, which no history of this cluster contains", foreign, actual)
+	}
+}
+
 func TestInvalidSplitIsRefused(t *testing.T) {
 	for name, change := range map[string]func(*Split){
 		"no id":          func(s *Split) { s.ID = "" },

@@ -1,5 +1,5 @@
 // Package split describes how a shard gives slots to a new shard, which continues its log from
-// one frame, the fork. Comments cite the rules H1 to H8 of docs/protocol.md.
+// one frame, the fork. Comments cite the rules H1 to H9 of docs/protocol.md.
 package split
 
 import (

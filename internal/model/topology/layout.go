@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 )
 
 // NodeSpec describes one member of a shard.
@@ -84,7 +85,7 @@ type Layout struct {
 	Replacements map[string]Replacement `json:"replacements,omitempty"`
 	// Withdrawn holds the spare nodes of canceled replacements, until they have erased their data.
 	Withdrawn map[string]bool `json:"withdrawn,omitempty"`
-	// Source is set while the shard is the child of an unfinished split.
+	// Source is set while the shard is the child of a split, until its copies are as safe as those of the source.
 	Source *SplitSource `json:"source,omitempty"`
 	// Split is set for ever if a split creates or has created the shard.
 	Split *SplitState `json:"split,omitempty"`
@@ -97,6 +98,8 @@ type SplitSource struct {
 	Shard int `json:"shard"`
 	// FirstPrimary is the child's Layout.PreferredPrimary. Clients go there until the child publishes a primary.
 	FirstPrimary string `json:"first_primary,omitempty"`
+	// Split tells the nodes of both sides the slots, for a recovery without the store. It is nil if release 0.5.0 has written the value.
+	Split *split.Split `json:"split,omitempty"`
 }
 
 // AllRevoked is the value of Layout.MinIssueTimes that no certificate meets.

@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -128,7 +129,7 @@ func (r ShardRoute) FindNode(id string) (NodeSpec, bool) {
 func (r ShardRoute) HasSameServers(other ShardRoute) bool {
 	sharesNodes := len(r.Nodes) > 0 && len(r.Nodes) == len(other.Nodes) && &r.Nodes[0] == &other.Nodes[0]
 	return r.Epoch == other.Epoch && r.Primary == other.Primary && (sharesNodes || slices.Equal(r.Nodes, other.Nodes)) &&
-		(r.Source == other.Source || r.Source != nil && other.Source != nil && *r.Source == *other.Source)
+		(r.Source == other.Source || reflect.DeepEqual(r.Source, other.Source))
 }
 
 // ListVoters returns the members that can become the primary.

@@ -51,3 +51,36 @@ func (s *SplitState) IsCanceled() bool { return s != nil && s.Phase == SplitCanc
 
 // HasSlots is false for the child of a split that has not forked. Only the split itself acts on such a shard.
 func (l Layout) HasSlots() bool { return l.Split == nil || l.Split.Fork != nil }
+
+// HasSplitSteps reports whether the split that creates the shard is unfinished, or its source still keeps the moved keys and its log for it.
+func (l Layout) HasSplitSteps() bool { return l.Split.IsUnfinished() || l.Source != nil }
+
+// IsDetachedChild reports whether child has published a primary, and no longer needs its source's copy of its slots (H9). r may be nil.
+func (r *Routes) IsDetachedChild(child int) bool {
+	return r != nil && child < len(r.Shards) && r.Shards[child].Epoch != 0 && r.Shards[child].Source == nil
+}
+
+// RoutedSplit is a split whose child still has its source in a node's routes.
+type RoutedSplit struct {
+	split.Split
+	// HasForked is true if the routes give the child slots. Otherwise the split may have forked all the same.
+	HasForked bool `json:"has_forked,omitempty"`
+	// NodeIDs lists the members of the child by region.
+	NodeIDs map[string][]string `json:"node_ids"`
+}
+
+// ListSplits returns those from and to shardID. r may be nil.
+func (r *Routes) ListSplits(shardID int) (splits []RoutedSplit) {
+	for child := shardID; r != nil && child < len(r.Shards); child++ {
+		route := r.Shards[child]
+		if route.Source == nil || route.Source.Split == nil || child != shardID && route.Source.Shard != shardID {
+			continue
+		}
+		routed := RoutedSplit{Split: *route.Source.Split, HasForked: len(r.Slots.ListRanges(child)) > 0, NodeIDs: make(map[string][]string)}
+		for _, node := range route.Nodes {
+			routed.NodeIDs[node.Region] = append(routed.NodeIDs[node.Region], node.ID)
+		}
+		splits = append(splits, routed)
+	}
+	return splits
+}

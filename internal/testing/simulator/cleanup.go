@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"slices"
+
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/cleanup"
@@ -32,7 +34,7 @@ func (e *engine) ScanRecords(_, _ int64, visit func(writeset.Write)) (int64, err
 // Flush implements cleanup.Storage.
 func (*engine) Flush() error { return nil }
 
-// cleaner runs the production cleanup of one term. Unlike a node, it does not wait for the child's election.
+// cleaner runs the production cleanup of one term.
 type cleaner struct {
 	job       *cleanup.Job
 	forkCount int
@@ -44,6 +46,10 @@ func (t *term) advanceCleanup() {
 	forks := ownership.ListForks()
 	if len(forks) == 0 || c.isWaiting || t.progress.LeaderEpoch != t.epoch || t.engine.Applied().Position().Epoch != t.epoch ||
 		forks[len(forks)-1].Last.Sequence > t.engine.AppliedSequence() {
+		return
+	}
+	splits := t.listChildSplits(forks)
+	if slices.ContainsFunc(splits, func(sp *splitter) bool { return !sp.buildRoutes().IsDetachedChild(sp.request.Child) }) {
 		return
 	}
 	readChannels := func() (channel.State, error) { return command.ReadChannels(t.engine, t.clusterShard.shardIndex) }
@@ -62,6 +68,9 @@ func (t *term) advanceCleanup() {
 		panic(err)
 	}
 	if c.isWaiting = step.Call != nil; c.isWaiting {
+		for _, sp := range splits {
+			sp.checkDeletion()
+		}
 		t.Execute(step.Call, func(isCommitted bool) {
 			if c.isWaiting = false; isCommitted {
 				c.job.CompleteStep(step)

@@ -38,6 +38,7 @@ func (o *forkOracle) hasMovedSlots() bool { return o.fork.Sequence > 0 || o.isIm
 func (sp *splitter) startOracle() {
 	source, child := sp.source, sp.child
 	sp.oracle = forkOracle{source: source, sourceBranchCount: len(source.checker.branches)}
+	sp.copies = newCopyOracle()
 	child.checker.previous, child.checker.configurations, child.checker.isForged = source.checker.previous, source.checker.configurations, source.checker.isForged
 	child.clusterShard.frames, child.clusterShard.databases = source.clusterShard.frames, source.clusterShard.databases
 	sp.inheritCommit(source.checker.getLastCommitted())
@@ -95,6 +96,7 @@ func (sp *splitter) inheritCommit(position gtid.Position) {
 	if sp.oracle.isRefused && !sp.oracle.isImposed {
 		sp.source.failf("H4", "split=%s forks at frame=%s after its source or its controller has ended it", sp.request.ID, fork)
 	}
+	sp.checkEachRegion(sp.copies.hasCopied, "forks")
 	sp.oracle.fork, sp.oracle.forkedAt = fork, sp.now
 	sp.oracle.isPurged = slices.ContainsFunc(sp.child.listVoters(), func(n *node) bool {
 		return n.lastBooted == nil || n.lastBooted.log.Synced() < sp.source.findPrimary().lastBooted.log.Base()
@@ -199,6 +201,9 @@ func (c *checker) checkSplitProgress(p *process, progress *shard.Progress) {
 		}
 	}
 	sp := c.clusterShard.creation
+	if sp != nil {
+		sp.observeCopy(p)
+	}
 	if sp == nil || progress.LeaderEpoch == 0 && !progress.Readable || p.getOriginEpoch() > sp.request.ChildEpoch {
 		return
 	}

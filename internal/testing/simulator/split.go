@@ -40,6 +40,7 @@ type splitter struct {
 	// injectFault, unless nil, is called at each step.
 	injectFault func()
 	oracle      forkOracle
+	copies      copyOracle
 }
 
 // RunSplits is RunCluster for one or two shards that are split, some repeatedly, while both sides and the controller fail.
@@ -236,7 +237,10 @@ func (sp *splitter) observe() planner.SplitView {
 
 func (sp *splitter) runStep() {
 	sp.schedule(sp.drawDuration(monitorInterval/10, monitorInterval), sp.runStep)
-	if sp.now < sp.stoppedUntil || !sp.getState().IsUnfinished() {
+	if !sp.child.controller.layout.HasSplitSteps() {
+		return
+	}
+	if sp.checkLossOfStore(); sp.now < sp.stoppedUntil {
 		return
 	}
 	view := sp.observe()
@@ -320,7 +324,7 @@ func (c *cluster) observeForks() planner.ForkView {
 	for _, s := range c.shards {
 		views = append(views, s.observeOwnShard())
 	}
-	return planner.NewForkView(views, c.slots.InitialShardCount)
+	return planner.NewForkView(views, c.slots.InitialShardCount).ImposeLostSplits()
 }
 
 func (s *simulation) hasSplits() bool {
@@ -379,14 +383,10 @@ func (sp *splitter) waitForFork() {
 	child, isDecided := sp.child, func() bool { return !sp.getState().AwaitsFork() }
 	if !sp.runUntil(resumeTimeout, isDecided) {
 		isRefused := sp.now-sp.source.clusterShard.forkRefusedAt < time.Second && sp.mayRefuseFork()
-		// A joint recovery has failed, and the runbook says to cancel.
-		isFenced := child.controller.recoveryCount > 0 && !child.hasForcedFailover() && slices.ContainsFunc(child.nodes, func(n *node) bool {
-			return n.lastBooted != nil && !slices.Contains([]string{"", child.store.record.StoreID}, n.lastBooted.directory.State().StoreID)
-		})
-		if !isRefused && !isFenced && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
+		if !isRefused && !slices.ContainsFunc(child.nodes, func(n *node) bool { return n.hasDiskFault }) {
 			child.failf("convergence", "the split has not forked: %s%s", sp.observe().Advance().Pending, child.describeShard())
 		}
-		sp.endReason = "the child has lost its disks or is fenced, or a payment of the source is blocked"
+		sp.endReason = "the child has lost its disks, or a payment of the source is blocked"
 		if !sp.runUntil(resumeTimeout, isDecided) {
 			child.failf("convergence", "the split is not canceled: %s", sp.observe().Advance().Pending)
 		}

@@ -22,7 +22,7 @@ func TestSplitSeeds(t *testing.T) {
 
 func TestForkLossSeeds(t *testing.T) {
 	t.Parallel()
-	runClusterSeeds(t, RunForkLosses, "committed_fork", "imposed_fork", "shared_frames_of_source", "shared_frames_of_child", "joint_recovery")
+	runClusterSeeds(t, RunForkLosses, "committed_fork", "imposed_fork", "shared_frames_of_source", "shared_frames_of_child", "joint_recovery", "fork_imposed_without_store")
 }
 
 func TestSplitSeedReplaysExactly(t *testing.T) {

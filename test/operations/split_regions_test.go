@@ -1,0 +1,61 @@
+//go:build faults
+
+package operations
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/topology"
+)
+
+// The split forks while the other regions are cut off. The home region is then lost with the store, and returns after the failover.
+func TestRegionFailoverImposesForkThatOnlyLostNodesKnow(t *testing.T) {
+	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
+	h.writeKey(highKey)
+	h.run("verify")
+	h.check(h.Partition([]string{"east-b-spare2-1"}, []string{devcluster.TargetNodes}))
+	h.run("split-shard 0 --slots 8192-16383 --no-wait --id split")
+	h.waitForStatus(func(status adminapi.Status) bool {
+		return len(status.Splits) == 1 && status.Splits[0].CurrentCount == len(status.Splits[0].Nodes)-1
+	})
+	h.check(h.Partition([]string{"home"}, []string{"east", "west"}))
+	h.run("operations wait split")
+	h.waitForStatus(func(status adminapi.Status) bool {
+		return slices.ContainsFunc(status.Splits, func(split adminapi.SplitStatus) bool {
+			return split.Phase == topology.SplitDone && strings.Contains(split.Detail, "keeps the moved keys")
+		})
+	})
+	h.check(h.PowerLoss("home"))
+	h.check(h.Heal())
+	h.run(failoverToEast, "shard 1 gets its slots in any case")
+	h.expectSlots("0-8191", "8192-16383")
+	const laterKey = "{" + highKey + "}later"
+	h.writeKey(laterKey)
+
+	h.check(h.StartProcesses("home"))
+	for shard := range 2 {
+		h.waitForShard(shard, func(status adminapi.ShardStatus) bool { return status.Healthy })
+	}
+	h.run("move-region home")
+	h.run("recover-store --region home")
+	h.waitForStatus(func(status adminapi.Status) bool { return len(status.Splits) == 0 })
+	h.expectKey(highKey)
+	h.expectKey(laterKey)
+}
+
+func TestSplitRunsUnderStandbyControllers(t *testing.T) {
+	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
+	h.writeKey(highKey)
+	h.run("verify")
+	h.check(h.PowerLoss("home"))
+	h.run(failoverToEast)
+	h.check(h.StartProcesses("home"))
+	h.waitForFreeSpares(len(h.Config.SpareNodes))
+	h.run("split-shard 0 --slots 8192-16383 --timeout 2m")
+	h.expectPrimaries("east", "standby1")
+	h.expectKey(highKey)
+}
