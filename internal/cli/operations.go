@@ -43,7 +43,7 @@ func newOperationsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return waitForOperation(command, client, operation, flags.isJSON)
+			return waitForOperation(command, client, operation, newHalfPaymentList(command, client, flags.isJSON), flags.isJSON)
 		}),
 	}, &cobra.Command{
 		Use:   "cancel ID",

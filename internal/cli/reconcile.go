@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/reconcile"
+	"example.com/cascade/internal/model/channel"
 )
 
 const reconcileHelp = `Check, while payments go on, that each debit of a payment between shards is
@@ -50,30 +51,68 @@ type reconcileResult struct {
 	HalfPayments []reconcile.HalfPayment `json:"half_payments"`
 }
 
-// printReconciliation is printOperation with the list of half payments, which is too long for the operation itself.
-func printReconciliation(ctx context.Context, output io.Writer, client *adminapi.Client, operation adminapi.Operation, isJSON bool) (err error) {
-	result := reconcileResult{operation, []reconcile.HalfPayment{}}
-	visit := func(payment reconcile.HalfPayment) {
-		if isJSON {
-			result.HalfPayments = append(result.HalfPayments, payment)
-		} else {
-			fmt.Fprintf(output, "lost %s: channel=%s key=%q from=%q to=%q amount=%d\n", payment.Lost, payment.ID, payment.Key, payment.From, payment.To, payment.Amount)
-		}
-	}
+// halfPaymentList prints the half payments of a reconciliation, which are too many for the operation itself. With isJSON it collects them.
+type halfPaymentList struct {
+	output   io.Writer
+	client   *adminapi.Client
+	isJSON   bool
+	payments []reconcile.HalfPayment
+	// isListed has the channels whose loss has been read, or has failed with a part of err.
+	isListed map[channel.ID]bool
+	err      error
+}
+
+func newHalfPaymentList(command *cobra.Command, client *adminapi.Client, isJSON bool) *halfPaymentList {
+	return &halfPaymentList{output: command.OutOrStdout(), client: client, isJSON: isJSON, payments: []reconcile.HalfPayment{}, isListed: map[channel.ID]bool{}}
+}
+
+// addLosses lists those of operation that are new. It returns the repaired ones among them, which no node lists any more.
+func (l *halfPaymentList) addLosses(ctx context.Context, operation adminapi.Operation) (unlisted []reconcile.Loss) {
 	for _, step := range operation.Steps {
 		for _, loss := range cmp.Or(step.Reconciliation, new(adminapi.Reconciliation)).Losses {
-			if err == nil {
-				err = client.VisitHalfPayments(ctx, loss.Loss, visit)
+			switch {
+			case l.isListed[loss.ID]:
+			case loss.IsRepaired:
+				unlisted = append(unlisted, loss.Loss)
+			default:
+				l.isListed[loss.ID] = true
+				if err := l.client.VisitHalfPayments(ctx, loss.Loss, l.addPayment); err != nil && l.err == nil {
+					l.err = fmt.Errorf("list the half payments of channel=%s: %w", loss.ID, err)
+				}
 			}
 		}
 	}
+	return unlisted
+}
+
+func (l *halfPaymentList) addPayment(payment reconcile.HalfPayment) {
+	if l.isJSON {
+		l.payments = append(l.payments, payment)
+	} else {
+		fmt.Fprintf(l.output, "lost %s: channel=%s key=%q from=%q to=%q amount=%d\n", payment.Lost, payment.ID, payment.Key, payment.From, payment.To, payment.Amount)
+	}
+}
+
+// listBeforeRepair runs the check that precedes repair. A failure of that check is the repair's to report.
+func (l *halfPaymentList) listBeforeRepair(ctx context.Context, repair adminapi.Request) error {
+	check, err := l.client.Submit(ctx, adminapi.Request{Kind: adminapi.KindReconcile, Reason: repair.Reason, TimeoutMs: repair.TimeoutMs})
 	if err != nil {
-		err = fmt.Errorf("list the half payments: %w", err)
+		return err
 	}
-	if isJSON {
-		return cmp.Or(writeJSON(output, result), err)
+	check, _ = l.client.Wait(ctx, check, nil)
+	l.addLosses(ctx, check)
+	return ctx.Err()
+}
+
+// printResult is printOperation with the list.
+func (l *halfPaymentList) printResult(command *cobra.Command, operation adminapi.Operation) error {
+	for _, loss := range l.addLosses(command.Context(), operation) {
+		command.PrintErrf("warning: the payment_count=%d half payments of channel=%s are repaired, and were not listed before that\n", loss.Count, loss.ID)
 	}
-	return cmp.Or(printOperation(output, operation, false), err)
+	if l.isJSON {
+		return cmp.Or(writeJSON(l.output, reconcileResult{operation, l.payments}), l.err)
+	}
+	return cmp.Or(printOperation(l.output, operation, false), l.err)
 }
 
 func describeReconciliation(report *adminapi.Reconciliation) []string {

@@ -44,6 +44,12 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 		return nil
 	}
 	command.RunE = flags.runWithClient(func(command *cobra.Command, _ []string, client *adminapi.Client) error {
+		halfPayments := newHalfPaymentList(command, client, flags.isJSON)
+		if request.Kind == adminapi.KindReconcile && request.Repair && !isDetached {
+			if err := halfPayments.listBeforeRepair(command.Context(), *request); err != nil {
+				return err
+			}
+		}
 		operation, err := submit(command.Context(), client, *request)
 		if err != nil {
 			return err
@@ -54,7 +60,7 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 		if isDetached {
 			return printOperation(command.OutOrStdout(), operation, flags.isJSON)
 		}
-		err = waitForOperation(command, client, operation, flags.isJSON)
+		err = waitForOperation(command, client, operation, halfPayments, flags.isJSON)
 		if err == nil && request.Kind == adminapi.KindBootstrap && !request.DryRun && !waitUntilReady(command.Context(), client) {
 			command.PrintErrln("warning: the cluster is not ready yet; start its remaining processes, and check `cascade status`")
 		}
@@ -111,7 +117,7 @@ func setNodes(request *adminapi.Request, arguments []string, _ *adminFlags) erro
 }
 
 // waitForOperation writes progress to standard error and the result to standard output.
-func waitForOperation(command *cobra.Command, client *adminapi.Client, operation adminapi.Operation, isJSON bool) error {
+func waitForOperation(command *cobra.Command, client *adminapi.Client, operation adminapi.Operation, halfPayments *halfPaymentList, isJSON bool) error {
 	shownDetails := make(map[int]string)
 	operation, err := client.Wait(command.Context(), operation, func(operation adminapi.Operation) {
 		finishedCount := 0
@@ -128,7 +134,7 @@ func waitForOperation(command *cobra.Command, client *adminapi.Client, operation
 		}
 	})
 	if operation.Request.Kind == adminapi.KindReconcile {
-		return errors.Join(err, printReconciliation(command.Context(), command.OutOrStdout(), client, operation, isJSON))
+		return errors.Join(err, halfPayments.printResult(command, operation))
 	}
 	if printErr := printOperation(command.OutOrStdout(), operation, isJSON); err == nil {
 		return printErr
@@ -187,6 +193,9 @@ func describeVerification(report *adminapi.Verification) []string {
 	}
 	for _, id := range slices.Sorted(maps.Keys(report.Unverified)) {
 		lines = append(lines, fmt.Sprintf("%s was not verified: %s", id, report.Unverified[id]))
+	}
+	for _, damage := range report.Damaged {
+		lines = append(lines, "DAMAGED on every replica: "+damage)
 	}
 	return lines
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/delivery"
 )
@@ -21,6 +22,7 @@ const (
 	callerController
 	callerMember // of this node's shard
 	callerChild  // of a shard that follows this one until its fork
+	callerVoter  // of another shard
 	callerBackup
 	callerAdmin
 )
@@ -29,9 +31,13 @@ const (
 func listPermittedCallers(path string) []callerRole {
 	switch {
 	case path == "/v1/route": // Any client may learn as much.
-		return []callerRole{callerOther, callerMember, callerChild}
+		return []callerRole{callerOther, callerMember, callerChild, callerVoter}
 	case path == delivery.Path: // Its handler accepts only the voters of the source shard.
-		return []callerRole{callerOther, callerChild}
+		return []callerRole{callerOther, callerChild, callerVoter}
+	case path == nodeapi.JournalPath: // Its handler calls checkJournalCaller.
+		return []callerRole{callerChild, callerVoter}
+	case path == nodeapi.ChannelsPath:
+		return []callerRole{callerController, callerChild, callerVoter}
 	case path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerChild, callerBackup, callerAdmin}
 	case path == "/v1/status":
@@ -61,8 +67,39 @@ func (h *Host) getCallerRole(identity string, certificate network.Certificate) c
 		return callerMember
 	case h.isChildNode(identity, certificate):
 		return callerChild
+	case len(h.listVoterAncestry(identity, certificate)) > 0:
+		return callerVoter
 	}
 	return callerOther
+}
+
+// listVoterAncestry returns the shard of which identity is a voter, and then the shards that it was split from.
+func (h *Host) listVoterAncestry(identity string, certificate network.Certificate) (shards []int) {
+	routes := h.routes.Load()
+	if routes == nil {
+		return nil
+	}
+	shard := slices.IndexFunc(routes.Shards, func(route topology.ShardRoute) bool { return route.AcceptsVoter(identity, certificate) })
+	for shard >= 0 {
+		source := routes.Shards[shard].Source
+		if shards = append(shards, shard); source == nil || source.Shard >= shard {
+			break
+		}
+		shard = source.Shard
+	}
+	return shards
+}
+
+// checkJournalCaller accepts the voters of the two shards of the channel id, and of their heirs.
+func (h *Host) checkJournalCaller(request *http.Request, id channel.ID) error {
+	if request.TLS == nil {
+		return nil
+	}
+	identity := network.GetIdentity(*request.TLS)
+	if shards := h.listVoterAncestry(identity, network.GetCertificate(*request.TLS)); !slices.Contains(shards, id.Source) && !slices.Contains(shards, id.Destination) {
+		return jsonhttp.Errorf(http.StatusForbidden, "identity=%q is no voter of a shard of channel=%s", identity, id)
+	}
+	return nil
 }
 
 // authorizeAdmin serves next only to the callers that checkCaller accepts.

@@ -132,13 +132,8 @@ func Handle[Response any](serve func(*http.Request) (Response, error)) http.Hand
 
 // Decode reads a request body. It refuses unknown fields with status 400.
 func Decode[Request any](request *http.Request) (Request, error) {
-	return DecodeUpTo[Request](request, maxRequestSize)
-}
-
-// DecodeUpTo is Decode for a body of up to maxSize bytes.
-func DecodeUpTo[Request any](request *http.Request, maxSize int64) (Request, error) {
 	var decoded Request
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxSize))
+	decoder := json.NewDecoder(io.LimitReader(request.Body, maxRequestSize))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&decoded); err != nil {
 		return decoded, Errorf(http.StatusBadRequest, "decode request body for path=%s: %v", request.URL.Path, err)

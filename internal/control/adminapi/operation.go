@@ -175,6 +175,8 @@ type Verification struct {
 	Divergent map[string]string `json:"divergent,omitempty"`
 	// Unverified maps each node that gave no checksum to the reason.
 	Unverified map[string]string `json:"unverified,omitempty"`
+	// Damaged describes the first keys whose value is inconsistent on every replica. Only an operator gets it.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
 // Recovery reports a store recovery or a forced failover (S3).

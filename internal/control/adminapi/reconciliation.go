@@ -9,7 +9,7 @@ import (
 	"example.com/cascade/internal/control/reconcile"
 )
 
-// HalfPaymentsPath takes a reconcile.Loss, and serves an operator the first HalfPaymentPage of it.
+// HalfPaymentsPath takes a reconcile.Loss, and serves an operator the first reconcile.HalfPaymentPage of it.
 const HalfPaymentsPath = "/v1/half-payments"
 
 // Reconciliation accounts for the payments that one shard has sent to the others.
@@ -58,23 +58,9 @@ func (s KeySample) String() string {
 	return fmt.Sprintf("%q", s.Keys)
 }
 
-// HalfPaymentPage holds the half payments of a loss up to the entry Last.
-type HalfPaymentPage struct {
-	Payments []reconcile.HalfPayment `json:"payments"`
-	Last     uint64                  `json:"last"`
-}
-
-// VisitHalfPayments calls visit for each half payment of loss, before or after its repair.
+// VisitHalfPayments calls visit for each half payment of loss, which must not be repaired yet.
 func (c *Client) VisitHalfPayments(ctx context.Context, loss reconcile.Loss, visit func(reconcile.HalfPayment)) error {
-	for !loss.IsEmpty() {
-		page, err := call[HalfPaymentPage](ctx, c, http.MethodPost, HalfPaymentsPath, loss)
-		if err != nil {
-			return err
-		}
-		for _, payment := range page.Payments {
-			visit(payment)
-		}
-		loss.After = page.Last
-	}
-	return nil
+	return loss.VisitHalfPayments(func(unread reconcile.Loss) (reconcile.HalfPaymentPage, error) {
+		return call[reconcile.HalfPaymentPage](ctx, c, http.MethodPost, HalfPaymentsPath, unread)
+	}, visit)
 }

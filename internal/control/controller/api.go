@@ -90,6 +90,9 @@ func (c *controller) handleOperationList(request *http.Request) (adminapi.Operat
 	// Without the store the index is out of date, and another controller should answer.
 	_, err := c.handleReadiness(request)
 	running, _ := c.operations.listRunning()
+	for index, operation := range running {
+		running[index] = redactOperation(request, operation)
+	}
 	return adminapi.OperationList{Operations: running}, err
 }
 
@@ -117,7 +120,8 @@ func (c *controller) handleOperation(request *http.Request) (adminapi.Operation,
 		defer cancel()
 		c.operations.waitForRevision(ctx, request.PathValue("id"), int64(*after))
 	}
-	return c.operations.read(request.Context(), request.PathValue("id"))
+	operation, err := c.operations.read(request.Context(), request.PathValue("id"))
+	return redactOperation(request, operation), err
 }
 
 func (c *controller) handleCancel(request *http.Request) (adminapi.Operation, error) {

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,7 +12,6 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/timeouts"
@@ -21,13 +21,22 @@ import (
 const primaryTimeout = 30 * time.Second
 
 // callPrimary repeats an idempotent request to the primary of a shard through a failover.
+// The request gets twice the time if it times out on a primary that still answers a read.
 func callPrimary[Result any](ctx context.Context, c *controller, shard int, request func(ctx context.Context, address string) (Result, error)) (Result, error) {
-	stored, deadline := c.fleet.getLatest()[shard], time.Now().Add(primaryTimeout)
+	stored, deadline, timeout := c.fleet.getLatest()[shard], time.Now().Add(primaryTimeout), timeouts.Default.ResponseTimeout
 	for {
-		attemptContext, cancel := context.WithTimeout(ctx, timeouts.Default.ResponseTimeout)
-		result, err := request(attemptContext, stored.Layout.Nodes[stored.Record.Primary].AdminAddress)
+		address := stored.Layout.Nodes[stored.Record.Primary].AdminAddress
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		result, err := request(attemptContext, address)
+		hasTimedOut := attemptContext.Err() != nil
 		if cancel(); err == nil {
 			return result, nil
+		}
+		if hasTimedOut && c.answersRead(ctx, address, shard) {
+			deadline, timeout = time.Now().Add(primaryTimeout), 2*timeout
+		}
+		if response, isResponse := errors.AsType[*jsonhttp.Error](err); isResponse && response.StatusCode == http.StatusNotFound {
+			return result, fmt.Errorf("primary=%s of shard=%d runs a release before 0.6.0; finish the upgrade first", stored.Record.Primary, shard)
 		}
 		if jsonhttp.IsRefusal(err) || time.Now().After(deadline) || !wakeup.Sleep(ctx, maxCheckInterval) {
 			return result, fmt.Errorf("ask primary=%s of shard=%d: %w", stored.Record.Primary, shard, err)
@@ -38,15 +47,36 @@ func callPrimary[Result any](ctx context.Context, c *controller, shard int, requ
 	}
 }
 
+// answersRead reports whether the primary of shard at address serves a linearizable read within a second.
+func (c *controller) answersRead(ctx context.Context, address string, shard int) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := c.nodes.GetChannels(ctx, address, shard)
+	return err == nil
+}
+
+// checkPeers returns an error if shard has a channel with one that the store lacks.
+func (c *controller) checkPeers(ctx context.Context, shard int) error {
+	state, err := callPrimary(ctx, c, shard, c.nodes.GetAllChannels)
+	if err != nil {
+		return err
+	}
+	shards, err := c.fleet.readEvery(ctx) // A split stores its child before any channel names it.
+	if err != nil {
+		return err
+	}
+	return reconcile.CheckPeers(state, slices.DeleteFunc(slices.Collect(maps.Keys(shards)), func(id int) bool { return !shards[id].Exists() }))
+}
+
 func (c *controller) readChannels(ctx context.Context, shard, peer int) (channel.State, error) {
 	return callPrimary(ctx, c, shard, func(ctx context.Context, address string) (channel.State, error) {
 		return c.nodes.GetChannels(ctx, address, peer)
 	})
 }
 
-func (c *controller) readJournal(ctx context.Context, entries reconcile.Range) ([]channel.Batch, error) {
-	return callPrimary(ctx, c, entries.GetShard(), func(ctx context.Context, address string) ([]channel.Batch, error) {
-		return c.nodes.ReadJournal(ctx, address, entries)
+func (c *controller) readHalfPayments(ctx context.Context, loss reconcile.Loss) (reconcile.HalfPaymentPage, error) {
+	return callPrimary(ctx, c, loss.GetShard(), func(ctx context.Context, address string) (reconcile.HalfPaymentPage, error) {
+		return c.nodes.ListHalfPayments(ctx, address, loss)
 	})
 }
 
@@ -63,32 +93,21 @@ type channelAudit struct {
 	heirLosses    []reconcile.HeirLoss
 }
 
-// auditChannel reads a reconcile.Cut, and the journal that its audit needs.
-func (c *controller) auditChannel(ctx context.Context, id channel.ID) (result channelAudit, err error) {
-	var states [3]channel.State
-	for index, shard := range []int{id.Source, id.Destination, id.Source} {
-		if states[index], err = c.readChannels(ctx, shard, id.Source+id.Destination-shard); err != nil {
-			return result, err
-		}
+// auditChannel lets the source's primary audit the channel id, and then compares the heirs of its ends.
+func (c *controller) auditChannel(ctx context.Context, id channel.ID) (audit channelAudit, err error) {
+	result, err := callPrimary(ctx, c, id.Source, func(ctx context.Context, address string) (reconcile.Result, error) {
+		return c.nodes.AuditChannel(ctx, address, id)
+	})
+	if err != nil {
+		return audit, err
 	}
-	result.outbound, result.held, result.readAt = states[2].FindOutbound(id), states[2].Held, time.Now()
-	cut := reconcile.NewCut(id, states)
-	audit := reconcile.NewAudit(id, cut)
-	result.awaitsReceipt = cut.AwaitsReceipt()
-	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
-		batches, err := c.readJournal(ctx, unread)
-		if err == nil {
-			err = audit.AddBatches(batches)
-		}
-		if err != nil {
-			return result, err
-		}
+	audit = channelAudit{
+		totals: result.Totals, loss: result.Loss, outbound: result.Cut.Later, held: result.Held, readAt: time.Now(), awaitsReceipt: result.Cut.AwaitsReceipt(), cut: result.Cut,
 	}
-	result.totals, result.loss, err = audit.Finish()
-	if result.cut = cut; err == nil && result.loss == nil {
-		result.heirLosses, err = c.listHeirLosses(ctx, id, cut)
+	if audit.loss == nil {
+		audit.heirLosses, err = c.listHeirLosses(ctx, id, audit.cut)
 	}
-	return result, err
+	return audit, err
 }
 
 // waitForSettlement returns nil once the source has settled the entries that were in transit at audit.
@@ -118,13 +137,12 @@ func (c *controller) listHeirLosses(ctx context.Context, id channel.ID, cut reco
 		}
 	}
 	losses, err := family.ListHeirLosses(id, cut)
-	for index := range losses {
+	readPage := func(unread reconcile.Loss) (reconcile.HalfPaymentPage, error) { return c.readHalfPayments(ctx, unread) }
+	for index := 0; index < len(losses) && err == nil; index++ {
 		loss := &losses[index].Loss
-		for unread := loss.Range; !unread.IsEmpty() && err == nil; {
-			var batches []channel.Batch
-			batches, err = c.takeBatches(ctx, &unread)
-			loss.AddHalfPayments(batches)
-		}
+		err = loss.VisitHalfPayments(readPage, func(payment reconcile.HalfPayment) {
+			loss.Count, loss.Amount = loss.Count+1, loss.Amount+uint64(payment.Amount)
+		})
 	}
 	return losses, err
 }
@@ -140,20 +158,8 @@ func (a *channelAudit) listLosses() (losses []reconcile.Loss) {
 	return losses
 }
 
-// takeBatches reads the start of unread, and removes it from that range.
-func (c *controller) takeBatches(ctx context.Context, unread *reconcile.Range) ([]channel.Batch, error) {
-	batches, err := c.readJournal(ctx, *unread)
-	if err != nil {
-		return nil, err
-	}
-	if batches, err = unread.Take(batches); err != nil {
-		return nil, jsonhttp.Errorf(http.StatusConflict, "%v", err)
-	}
-	return batches, nil
-}
-
 // handleHalfPayments refuses a viewer, because no other route shows an application's data.
-func (c *controller) handleHalfPayments(request *http.Request) (page adminapi.HalfPaymentPage, err error) {
+func (c *controller) handleHalfPayments(request *http.Request) (page reconcile.HalfPaymentPage, err error) {
 	if err := requireOperator(request); err != nil {
 		return page, err
 	}
@@ -164,10 +170,5 @@ func (c *controller) handleHalfPayments(request *http.Request) (page adminapi.Ha
 	if _, isKnown := c.fleet.getLatest()[loss.GetShard()]; !isKnown || loss.IsEmpty() {
 		return page, jsonhttp.Errorf(http.StatusBadRequest, "channel=%s after=%d last=%d: expected existing shards and some entries", loss.ID, loss.After, loss.Last)
 	}
-	batches, err := c.takeBatches(request.Context(), &loss.Range)
-	for _, batch := range batches {
-		page.Payments = append(page.Payments, loss.ListHalfPayments(batch)...)
-	}
-	page.Last = loss.After
-	return page, err
+	return c.readHalfPayments(request.Context(), loss)
 }

@@ -30,6 +30,8 @@ func (t *task) reconcileShard(ctx context.Context) error {
 	destinations := slices.DeleteFunc(slices.Sorted(maps.Keys(shards)), func(id int) bool { return id == t.step.Shard || !shards[id].Exists() })
 	audits, errs := make([]channelAudit, len(destinations)), make([]error, len(destinations))
 	t.setDetail(fmt.Sprintf("comparing the ends of %d channels", len(destinations)))
+	peerCheck := make(chan error, 1)
+	go func(shard int) { peerCheck <- t.checkPeers(ctx, shard) }(t.step.Shard)
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentAudits)
 	for index, destination := range destinations {
@@ -72,8 +74,10 @@ func (t *task) reconcileShard(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("channel=%s: %w", id, err))
 		}
 	}
-	if err := t.checkSharedHistory(ctx, shards); err != nil {
-		failures = append([]error{err}, failures...) // JoinErrors keeps only the first ones.
+	for _, err := range []error{<-peerCheck, t.checkSharedHistory(ctx, shards)} {
+		if err != nil {
+			failures = append([]error{err}, failures...) // JoinErrors keeps only the first ones.
+		}
 	}
 	if len(failures) > 0 {
 		return planner.JoinErrors(failures)
@@ -121,7 +125,7 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 			lost := audit.heirLosses[0]
 			err = t.applyRepairs(ctx, lost.Shard, lost.Loss, lost.Required, report)
 		case audit.outbound.Stop == channel.StopFenced:
-			_, err = t.sendRepair(ctx, id.Destination, nodeapi.RepairRequest{ID: id, Half: reconcile.HalfCredit})
+			_, err = t.sendRepair(ctx, id.Destination, nodeapi.RepairRequest{Half: reconcile.HalfCredit, Range: reconcile.Range{ID: id}})
 		case audit.outbound.Stop == channel.StopDiverged && audit.awaitsReceipt: // The source has not seen the repair yet.
 		default:
 			err = audit.checkHealth()
@@ -137,22 +141,17 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 	return nil
 }
 
-// applyRepairs sends the entries of loss to shard. heirRange is nil unless that is an heir.
+// applyRepairs makes shard fetch and apply the entries of loss. heirRange is nil unless that is an heir.
 func (t *task) applyRepairs(ctx context.Context, shard int, loss reconcile.Loss, heirRange *channel.HeirRange, report *adminapi.ChannelLoss) error {
 	for unread := loss.Range; !unread.IsEmpty(); {
 		t.setDetail(fmt.Sprintf("repairing lost %ss of channel %s: %d entries remain", loss.Half, loss.ID, unread.Last-unread.After))
-		batches, err := t.takeBatches(ctx, &unread)
+		result, err := t.sendRepair(ctx, shard, nodeapi.RepairRequest{Half: loss.Half, Range: unread, HeirRange: heirRange})
 		if err != nil {
 			return err
 		}
-		for _, batch := range batches {
-			result, err := t.sendRepair(ctx, shard, nodeapi.RepairRequest{ID: loss.ID, Half: loss.Half, Batch: batch, HeirRange: heirRange})
-			if err != nil {
-				return err
-			}
-			report.Overdrafts.Add(result.Overdrafts)
-			report.Unrecorded.Add(result.Unrecorded)
-		}
+		report.Overdrafts.Add(result.Overdrafts)
+		report.Unrecorded.Add(result.Unrecorded)
+		unread.After = result.Last
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -126,8 +125,8 @@ func compareChecksums(shard planner.Shard, position gtid.GTID, results map[strin
 	case len(report.Divergent) > 0:
 		return report, fmt.Errorf("nodes=%v differ from primary=%s at gtid=%s", slices.Sorted(maps.Keys(report.Divergent)), primary.id, position)
 	case damaged.DamagedCount > 0:
-		return report, fmt.Errorf("damaged_collection_count=%d on every replica; rewrite each as docs/runbook.md describes: %s",
-			damaged.DamagedCount, strings.Join(damaged.Damaged, "; "))
+		report.Damaged = damaged.Damaged
+		return report, fmt.Errorf("damaged_collection_count=%d on every replica; rewrite each as docs/runbook.md describes", damaged.DamagedCount)
 	case len(missing) > 0:
 		return report, fmt.Errorf("nodes=%v gave no checksum at gtid=%s; the others match", missing, position)
 	}

@@ -10,29 +10,35 @@ import (
 	"example.com/cascade/internal/model/channel"
 )
 
-// Only a primary serves these paths, and only to controllers. Its reads are linearizable.
+// Only a primary serves these paths, and its reads are linearizable. Journals pass only between
+// primaries, so a controller can neither read the payments of a healthy channel nor invent one.
 const (
-	// ChannelsPath serves the channel.State of the channels with the shard in the parameter peer.
+	// ChannelsPath serves controllers and other shards' voters the channel.State, with only the ends for the shard in the optional parameter peer.
 	ChannelsPath = "/v1/channels"
-	// JournalPath takes a reconcile.Range, and serves the first journal batches that overlap it.
+	// JournalPath takes a reconcile.Range from a voter of one of the channel's shards, or of an heir, and serves the first journal batches that overlap it.
 	JournalPath = "/v1/channels/journal"
+	// AuditPath takes the channel.ID of a channel from the node's shard, and serves its reconcile.Result.
+	AuditPath = "/v1/channels/audit"
+	// HalfPaymentsPath takes a reconcile.Loss that is not repaired yet, and serves its first reconcile.HalfPaymentPage.
+	HalfPaymentsPath = "/v1/channels/half-payments"
 	// RepairPath takes a RepairRequest.
-	RepairPath = "/v1/channels/repair"
+	RepairPath = "/v1/channels/repair-range"
 )
 
-// RepairRequest gives one end of a channel entries that it has lost. It has no effect unless Batch continues that end.
-// An empty batch of credits lets any epoch of the source deliver again.
+// RepairRequest makes one end of a channel read the start of Range from the journal that has it, and apply what continues that end.
+// An empty Range of credits lets any epoch of the source deliver again.
 type RepairRequest struct {
-	channel.ID
-	Half  reconcile.Half `json:"lost"`
-	Batch channel.Batch  `json:"batch"`
-	// HeirRange is set in a request to an heir of that end, and has the batch.
+	Half reconcile.Half `json:"lost"`
+	reconcile.Range
+	// HeirRange is set in a request to an heir of that end, and has the Range.
 	HeirRange *channel.HeirRange `json:"heir_range,omitempty"`
 }
 
 // RepairResult lists the accounts that a restored debit has left with a negative
 // balance, and the payments whose record could not be restored because their key is in use or has expired.
 type RepairResult struct {
+	// Last is the number up to which the Range is repaired.
+	Last       uint64   `json:"last"`
 	Overdrafts []string `json:"overdrafts,omitempty"`
 	Unrecorded []string `json:"unrecorded,omitempty"`
 }
@@ -42,12 +48,27 @@ func (c *Client) GetChannels(ctx context.Context, address string, peer int) (cha
 	return jsonhttp.Call[channel.State](ctx, c.httpClient, http.MethodGet, fmt.Sprintf("%s%s?peer=%d", c.formatURL(address), ChannelsPath, peer), nil)
 }
 
+// GetAllChannels returns a primary's ends of all its channels.
+func (c *Client) GetAllChannels(ctx context.Context, address string) (channel.State, error) {
+	return jsonhttp.Call[channel.State](ctx, c.httpClient, http.MethodGet, c.formatURL(address)+ChannelsPath, nil)
+}
+
 // ReadJournal returns the first batches of entries.
 func (c *Client) ReadJournal(ctx context.Context, address string, entries reconcile.Range) ([]channel.Batch, error) {
 	return jsonhttp.Call[[]channel.Batch](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+JournalPath, entries)
 }
 
-// RepairChannel returns once request has committed.
+// AuditChannel lets the primary of the source compare the ends of the channel id. Its duration grows with a loss.
+func (c *Client) AuditChannel(ctx context.Context, address string, id channel.ID) (reconcile.Result, error) {
+	return jsonhttp.Call[reconcile.Result](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+AuditPath, id)
+}
+
+// ListHalfPayments returns the first of loss, from the primary that has its journal.
+func (c *Client) ListHalfPayments(ctx context.Context, address string, loss reconcile.Loss) (reconcile.HalfPaymentPage, error) {
+	return jsonhttp.Call[reconcile.HalfPaymentPage](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+HalfPaymentsPath, loss)
+}
+
+// RepairChannel returns once the start of request has committed.
 func (c *Client) RepairChannel(ctx context.Context, address string, request RepairRequest) (RepairResult, error) {
 	return jsonhttp.Call[RepairResult](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+RepairPath, request)
 }

@@ -1,5 +1,5 @@
 // Package reconcile compares the two ends of a channel, and finds the payments of which a forced
-// failover has lost one half. It has no I/O: the controller reads for it, and applies the repairs.
+// failover has lost one half. It has no I/O: primaries read for it and apply the repairs, in the order that a controller gives.
 package reconcile
 
 import (

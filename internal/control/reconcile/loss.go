@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"example.com/cascade/internal/model/channel"
@@ -9,6 +10,9 @@ import (
 
 // maxBatchSize bounds the transaction of a repair.
 const maxBatchSize = 64 << 10
+
+// ErrEntryMissing means that a journal does not have the start of a Range.
+var ErrEntryMissing = errors.New("lacks the entry")
 
 // Half is the part of a payment that one shard executes.
 type Half string
@@ -62,7 +66,7 @@ func (r *Range) Take(batches []channel.Batch) (taken []channel.Batch, err error)
 		}
 	}
 	if len(taken) == 0 {
-		return nil, fmt.Errorf("the journal of shard=%d lacks the entry number=%d; it expires with payment_retention", r.GetShard(), r.After+1)
+		return nil, fmt.Errorf("the journal of shard=%d %w number=%d; it expires with payment_retention", r.GetShard(), ErrEntryMissing, r.After+1)
 	}
 	return taken, nil
 }
@@ -109,11 +113,23 @@ func (l *Loss) ListHalfPayments(batch channel.Batch) (payments []HalfPayment) {
 	return payments
 }
 
-// AddHalfPayments adds those of batches, which are parts of the loss, to Count and Amount.
-func (l *Loss) AddHalfPayments(batches []channel.Batch) {
-	for _, batch := range batches {
-		for _, payment := range l.ListHalfPayments(batch) {
-			l.Count, l.Amount = l.Count+1, l.Amount+uint64(payment.Amount)
+// HalfPaymentPage holds the half payments of a loss up to the entry Last.
+type HalfPaymentPage struct {
+	Payments []HalfPayment `json:"payments"`
+	Last     uint64        `json:"last"`
+}
+
+// VisitHalfPayments calls visit for each half payment of l. readPage returns the first page of its argument.
+func (l *Loss) VisitHalfPayments(readPage func(Loss) (HalfPaymentPage, error), visit func(HalfPayment)) error {
+	for unread := *l; !unread.IsEmpty(); {
+		page, err := readPage(unread)
+		if err != nil {
+			return err
 		}
+		for _, payment := range page.Payments {
+			visit(payment)
+		}
+		unread.After = page.Last
 	}
+	return nil
 }

@@ -72,25 +72,8 @@ func (c *cluster) reconcileChannels(shouldRepair bool) (lossCount int, err error
 func (s *simulation) hasForcedFailover() bool { return len(s.checker.branches) > 1 }
 
 func (c *cluster) auditChannel(id channel.ID) (loss *reconcile.Loss, cut reconcile.Cut, err error) {
-	var states [3]channel.State
-	for index, shardIndex := range []int{id.Source, id.Destination, id.Source} {
-		if states[index], err = c.readChannels(shardIndex); err != nil {
-			return nil, cut, err
-		}
-	}
-	cut = reconcile.NewCut(id, states)
-	audit := reconcile.NewAudit(id, cut)
-	for unread := audit.GetUnread(); !unread.IsEmpty(); unread = audit.GetUnread() {
-		batches, err := c.readJournal(unread)
-		if err == nil {
-			err = audit.AddBatches(batches)
-		}
-		if err != nil {
-			return nil, cut, err
-		}
-	}
-	_, loss, err = audit.Finish()
-	return loss, cut, err
+	result, err := reconcile.Reader{ReadState: c.readChannels, ReadJournal: c.readJournal}.AuditChannel(id, c.shards[id.Source].store.record.Epoch)
+	return result.Loss, result.Cut, err
 }
 
 // repairChannel only lifts the fence if loss is nil.
