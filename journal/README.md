@@ -23,6 +23,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Failover timeouts that follow the successors' health](failover-timeouts.md)
 - [Splitting a shard by forking its log](split.md)
 - [Forced failovers around a fork](failovers-around-forks.md)
+- [Keeping the moved slots safe around a fork](split-copies.md)
 - [The split as an operation](split-operation.md)
 - [From 64 shards to 256](growth-to-256-shards.md)
 - [Freeing the other side's data after a split](split-cleanup.md)

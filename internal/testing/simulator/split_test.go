@@ -103,8 +103,13 @@ func TestChildTakesNoSnapshotFromAfterTheFork(t *testing.T) {
 		sp.runFor(time.Second)
 		emptied := sp.child.nodes[0]
 		emptied.emptyDisk(0)
-		emptied.separateFromOwnShard(8 * time.Second)
-		if sp.runFor(7 * time.Second); emptied.process.replica.GetStatus().State != shard.StateRebuilding || emptied.process.log.Last().Sequence > 0 {
+		emptied.separateFromOwnShard(2 * resumeTimeout)
+		isRebuilding := func() bool {
+			p := emptied.getRunningProcess()
+			return p != nil && p.replica.GetStatus().State == shard.StateRebuilding
+		}
+		sp.runUntil(resumeTimeout, isRebuilding) // Each silent node that its random search asks first costs a timeout.
+		if sp.runFor(7 * time.Second); !isRebuilding() || emptied.process.log.Last().Sequence > 0 {
 			sp.failf("H2", "node=%s has last=%s; expected it to wait for a snapshot", emptied.id, emptied.process.log.Last())
 		}
 	})
