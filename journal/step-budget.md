@@ -35,6 +35,12 @@ All bounds are multiples of one setting, so tests run the same code with a budge
 | Probe a channel whose deliveries a full disk refuses | It renews the agreement, so older payments expire. But with `uuidv7` ids a new primary does not know the key times after an unsettled entry, and expires nothing. The entries have to settle. |
 | Let a full destination take deliveries, and nothing else | Other shards would fill its reserve. Its receipts therefore stop their debits. |
 
+## The simulator
+
+No seed had found these, because no seed came near a limit. `TestLimitSeeds` divides the limits by 512, and fills the disks with records that only expiry removes.
+Four mutants must fail it. Three of them have the logic of release 0.5.0 for reads, groups and full disks. The last of those at first survived 280 seeds: it broke only a check of liveness, which the mutants' run ignores.
+The check `expiry` now comes first. The size of a message is not scaled, and the simulator's exhausted disks end by themselves.
+
 ## What remains
 
 An exhausted disk, with under 2% free, takes no credit and releases no group: a log that cannot sync answers no read either. Expiry goes on up to the oldest unsettled payment,

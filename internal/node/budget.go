@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/serving/outbox"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 func getHeapReserve(budget int64) int64 { return min(budget/4, maxHeapReserve) }
 
 func getLogTailSize(budget int64) int64 { return min(budget/16, 64<<20) }
+
+// getOutboxSize returns outbox.Options.MemoryBudget, which is a part of the heap's reserve.
+func getOutboxSize(budget int64) int { return int(min(budget/128, outbox.DefaultMemoryBudget)) }
 
 // memoryLimits holds sizes in bytes, or math.MaxInt64 for no limit.
 type memoryLimits struct{ machine, controlGroup int64 }

@@ -31,6 +31,8 @@ type disk struct {
 	engine *storage.Engine
 	log    *wal.Log
 	*diskUse
+	// memoryBudget is the node's, of which engine and log have their parts.
+	memoryBudget int64
 }
 
 // diskUse coordinates the tasks that use a disk.
@@ -92,7 +94,7 @@ func (h *Host) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
 	}
-	return disk{engine, log, use}, nil
+	return disk{engine, log, use, budget}, nil
 }
 
 // newStorageOptions returns the options of an engine in directory, on a disk with usage, for the node's memory budget.

@@ -109,6 +109,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, dec
 			return err
 		}
 		head.Applied = head.Applied.Advance(entry, encoded)
+		e.meter.readSize += len(encoded) // The journal is written last.
 		if decided.Entries = batch.Entries[:len(decided.Entries)+len(encoded)]; rejection.Reason == 0 {
 			head.CreditedTotal += entry.GetMovedAmount()
 			continue

@@ -132,15 +132,19 @@ func (e *execution) computeCommand(call *Call) error {
 	if err := e.checkReplySize(); err != nil {
 		return err
 	}
-	if call.spec.Flags&commandspec.FlagWrite != 0 {
-		// ZADD has the largest write set per byte of input: it writes each member three times.
-		const copyCount, overheadPerArgument = 3, 64
-		if err := e.reserveWriteSize(copyCount*call.size + overheadPerArgument*len(call.Arguments) + call.computeRepeatedKeySize()); err != nil {
-			return err
-		}
+	if e.mayCreateKeys = call.MayAddData(); call.spec.Flags&commandspec.FlagWrite == 0 {
+		return call.spec.run(e, call)
 	}
-	e.mayCreateKeys = call.MayAddData()
-	return call.spec.run(e, call)
+	// ZADD has the largest write set per byte of input: it writes each member three times.
+	const copyCount, overheadPerArgument = 3, 64
+	unwrittenSize := e.reservedSize - len(e.transaction.Pending())
+	if err := e.reserveWriteSize(copyCount*call.size + overheadPerArgument*len(call.Arguments) + call.computeRepeatedKeySize()); err != nil {
+		return err
+	}
+	err := call.spec.run(e, call)
+	// A command may copy stored data that it does not name, such as the memo of a hold. The later ones have that much less.
+	e.reservedSize = max(e.reservedSize, unwrittenSize+len(e.transaction.Pending()))
+	return err
 }
 
 // reserveWriteSize must precede writes whose size does not follow from the request's size.

@@ -108,6 +108,7 @@ func (e *execution) startGroup(collector *legCollector, refusal legRefusal) erro
 			collector.amountByPayee[string(leg.To)] += leg.Amount
 			leg.Kind, leg.Amount, leg.Memo = channel.KindPromise, collector.amountByPayee[string(leg.To)], nil
 			progress.promises = append(progress.promises, newAwaitedEntry(e.appendEntry(head, &leg), &leg))
+			head.payloads.add(head.Sent.Number, collector.size, e.primary.getStepBudget()) // The release cannot be refused.
 		}
 	}
 	return e.holdLegs(collector.route.number, collector.legs, progress)

@@ -13,6 +13,35 @@ import (
 // DefaultMaxBacklogSize is the default of Settings.MaxBacklogSize: about 300,000 payments with keys of usual sizes.
 const DefaultMaxBacklogSize = 32 << 20
 
+// A channel is also full once the memos and legs of its unsettled entries have maxPayloadBudgetCount times Settings.StepBudget.
+const maxPayloadBudgetCount = 128
+
+// payloadBacklog sums the memos and legs, which channel.Position.Size omits, of the unsettled entries that this primary has added.
+type payloadBacklog struct {
+	// Each of runs ends with the entry last. openSize follows them.
+	runs           []payloadRun
+	size, openSize int
+}
+
+type payloadRun struct {
+	last uint64
+	size int
+}
+
+func (b *payloadBacklog) add(number uint64, size, runSize int) {
+	if b.openSize += size; b.openSize >= runSize {
+		b.runs, b.size, b.openSize = append(b.runs, payloadRun{number, b.openSize}), b.size+b.openSize, 0
+	}
+}
+
+// getSize drops the runs that head has settled, and returns the size of the others.
+func (b *payloadBacklog) getSize(head *channel.Outbound) int {
+	for len(b.runs) > 0 && min(b.runs[0].last, head.Sent.Number) <= head.Settled.Number { // A repair may have lowered Sent.
+		b.runs, b.size = b.runs[1:], b.size-b.runs[0].size
+	}
+	return b.size
+}
+
 // outboundEnd is a primary's cache of its end of a channel, with the entries of the open frame (chunk.go).
 type outboundEnd struct {
 	channel.Outbound
@@ -27,6 +56,7 @@ type outboundEnd struct {
 	isDestinationFull bool
 	// entryBlock is the memory of the next entries. They outlive their transactions, and so share none with another channel's.
 	entryBlock []byte
+	payloads   payloadBacklog
 }
 
 // savedEnd is an end as a transaction has found it.
@@ -118,7 +148,8 @@ func (e *execution) getOpenChannel(slot int) (*outboundEnd, error) {
 		return nil, refusal
 	case end.isDestinationFull:
 		return nil, &ChannelError{ID: end.ID, IsDiskFull: true}
-	case end.Sent.Size-end.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize)):
+	case end.Sent.Size-end.Settled.Size >= uint64(cmp.Or(e.primary.MaxBacklogSize, DefaultMaxBacklogSize)),
+		end.payloads.getSize(&end.Outbound) >= maxPayloadBudgetCount*e.primary.getStepBudget():
 		return nil, &ChannelError{ID: end.ID, BacklogCount: end.Sent.Number - end.Settled.Number}
 	}
 	return end, nil
@@ -150,6 +181,7 @@ func (e *execution) appendEntry(end *outboundEnd, entry *channel.Entry) paymentR
 		e.primary.unflushedSize += maxChunkOverhead
 	}
 	end.Sent = end.Sent.Advance(entry, encoded)
+	end.payloads.add(end.Sent.Number, len(entry.Memo)+len(entry.Legs), e.primary.getStepBudget())
 	e.entries = append(e.entries, channel.Queued{Destination: end.Destination, Position: end.Sent, Encoded: slices.Clip(encoded)})
 	stored, previousSize := *entry, len(end.unflushed.Entries)
 	if entry.Kind == channel.KindCredit {

@@ -11,7 +11,7 @@ import (
 // rejections and legs, each of which may read the disk, as far as its budget allows (stepbudget.go).
 const (
 	maxSettledChunkCount = 1024
-	maxSettledStepCount  = 32
+	maxSettledStepCount  = 512
 	// A step costs stepCost, and one for a moved entry 1, because it reads only the payment's record.
 	stepCost = 16
 )

@@ -97,7 +97,7 @@ func (p *pipeline) requestBackground(group *Group) {
 	p.background = backgroundRequest{
 		precomputation: group.precomputation, generation: p.background.generation + 1, group: group, start: last, cancel: cancel, result: result,
 	}
-	provisional := newTransaction(nil)
+	provisional := newTransaction(nil, p.limits.missSize)
 	provisional.id, provisional.clock, provisional.formatVersion = gtid.GTID{Epoch: p.epoch, Sequence: last + 1}, p.shardTime, p.progress.FormatVersion
 	p.metrics.precomputations.Inc()
 	go func() {

@@ -96,6 +96,8 @@ type Options struct {
 	GetPublishedEpoch channel.PublishedEpochs
 	GetSlots          func() *hashslot.Map
 	MaxBacklogSize    int
+	// SizeDivisor, unless 0, divides the limits on a frame, on a request's reads, and on the calls of a channel. The simulator reaches them with it.
+	SizeDivisor int
 	// OnEntries, if set, takes the entries that a frame of epoch has added to the outbox, once it has
 	// committed and before its groups complete. It may keep them, and must not block.
 	OnEntries func(epoch gtid.Epoch, entries []channel.Queued)
@@ -125,6 +127,8 @@ type limits struct {
 	frameSize     int
 	// payloadSize is the size above which no replica accepts a frame.
 	payloadSize int
+	// missSize bounds the time for which one request that names a large value many times can occupy the executor's goroutine.
+	missSize int
 	// minStagedSize is the size from which writes are staged beside payments.
 	minStagedSize int
 }
@@ -138,6 +142,7 @@ var defaultLimits = limits{
 	uncommittedSize: 8 << 20,
 	frameSize:       512 << 10,
 	payloadSize:     frame.MaxPayloadSize,
+	missSize:        256 << 20,
 	minStagedSize:   minStagedSize,
 	batchInterval:   3 * time.Millisecond,
 }
@@ -191,9 +196,11 @@ func New(options Options) *Executor {
 	}
 	limits := defaultLimits
 	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
+	divisor := max(options.SizeDivisor, 1)
+	limits.frameSize, limits.payloadSize, limits.missSize = limits.frameSize/divisor, limits.payloadSize/divisor, limits.missSize/divisor
 	return &Executor{
 		settings: command.Settings{
-			Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace,
+			Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace, StepBudget: command.DefaultStepBudget / divisor,
 			GetSlots: options.GetSlots, GetPublishedEpoch: options.GetPublishedEpoch, MaxBacklogSize: options.MaxBacklogSize, PaymentRetention: options.PaymentRetention,
 			GetHistory: func() gtid.Set { return options.Engine.Applied().History },
 		},

@@ -88,7 +88,7 @@ type batch struct {
 func (b *batch) hasFrame() bool { return b.last >= b.first }
 
 func newPipeline(executor *Executor) *pipeline {
-	return &pipeline{Executor: executor, transaction: newTransaction(executor.engine), open: new(batch)}
+	return &pipeline{Executor: executor, transaction: newTransaction(executor.engine, executor.limits.missSize), open: new(batch)}
 }
 
 // step advances every stage once, and reports whether it could do more at once.
@@ -254,7 +254,7 @@ func (p *pipeline) dropOverlay() {
 	if p.overlay == nil {
 		return
 	}
-	p.overlay, p.interpreter, p.transaction = nil, nil, newTransaction(p.engine)
+	p.overlay, p.interpreter, p.transaction = nil, nil, newTransaction(p.engine, p.limits.missSize)
 	p.background.stop()
 	p.holds.stop()
 	p.queue = slices.Concat(p.open.groups, p.deferred.removeAll(), p.queue)

@@ -183,15 +183,9 @@ type prefetchedReader struct {
 	// index is that of the last match. Commands mostly read keys in their order.
 	index     int
 	missCount int
-	// missSize counts the bytes that the request has read from the engine.
-	missSize int
+	// missSize counts the bytes that the request has read from the engine, up to maxMissSize.
+	missSize, maxMissSize int
 }
-
-// maxMissSize bounds the time for which one request that names a large value
-// many times can occupy the executor's goroutine.
-const maxMissSize = 256 << 20
-
-var errReadTooLarge = limitError{fmt.Errorf("it reads more than the limit of %d bytes", maxMissSize)}
 
 func (r *prefetchedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	return r.findValue(key, buffer, false)
@@ -212,8 +206,8 @@ func (r *prefetchedReader) findValue(key, buffer []byte, isElement bool) ([]byte
 	}
 	r.missCount++
 	value, exists, err := readValue(r.Reader, key, buffer, isElement)
-	if r.missSize += len(value) - len(buffer); r.missSize > maxMissSize {
-		return buffer, false, errReadTooLarge
+	if r.missSize += len(value) - len(buffer); r.missSize > r.maxMissSize {
+		return buffer, false, limitError{fmt.Errorf("it reads more than the limit of %d bytes", r.maxMissSize)}
 	}
 	return value, exists, err
 }

@@ -57,8 +57,8 @@ type transaction struct {
 	base        prefetchedReader
 }
 
-func newTransaction(engine storage.Reader) *transaction {
-	t := &transaction{ownWrites: newLayer(), base: prefetchedReader{Reader: engine}}
+func newTransaction(engine storage.Reader, maxMissSize int) *transaction {
+	t := &transaction{ownWrites: newLayer(), base: prefetchedReader{Reader: engine, maxMissSize: maxMissSize}}
 	t.view.base = &t.base
 	t.guardedReader = guardedReader{&t.view, t.prepareRead}
 	return t

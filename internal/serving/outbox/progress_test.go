@@ -320,3 +320,47 @@ func TestQueuesShareTheMemoryBudget(t *testing.T) {
 	c.run(5 * time.Second)
 	c.expectBalances(100-count, 100, 100+count/2, 100+count/2)
 }
+
+func TestBacklogCountsMemosAndLegs(t *testing.T) {
+	const memoSize, expectedCount = smallBudget / 4, 128 * 4
+	memo := strings.Repeat("m", memoSize)
+	for name, formatRequest := range map[string]func(index int) string{
+		"memos": func(index int) string {
+			return fmt.Sprintf("TRANSFER {0}p%d {0}a {1}a 1 MINBALANCE -9999 MEMO %s", index, memo)
+		},
+		"legs": func(index int) string {
+			return formatAtomic(fmt.Sprint(index), fmt.Sprintf("TRANSFER {0}p%d {0}a {1}a 1 MINBALANCE -9999", index), fmt.Sprintf("TRANSFER {0}q%d {0}a {0b}a 1 MINBALANCE -9999 MEMO %s", index, memo))
+		},
+	} {
+		c := newCluster(t)
+		c.setStepBudget(smallBudget)
+		c.isLost = dropTo(1)
+		count := 0
+		for ; count <= expectedCount && strings.Contains(c.send(formatRequest(count)), "pending"); count++ {
+		}
+		if count > expectedCount || count < expectedCount*9/10 {
+			t.Fatalf("%s: the channel has taken count=%d requests, expected about %d", name, count, expectedCount)
+		}
+		c.isLost = nil
+		c.run(5 * time.Second)
+		c.expect(formatRequest(count), "*3 ok ...")
+	}
+}
+
+func TestReceiptsListFewRejections(t *testing.T) {
+	const count, burstSize = 4000, 250
+	c := newCluster(t)
+	c.shards[0].isStalled = true
+	for index := range count {
+		if c.debit("TRANSFER {0}p%d {0}a {1}unknown 1 MINBALANCE -9999", index); index%burstSize == 0 {
+			c.run(outbox.TickInterval)
+		}
+	}
+	c.run(time.Second)
+	if _, inbound := c.readEnds(1); inbound.Applied.Number > 2048+burstSize {
+		t.Errorf("rejection_count=%d await their refunds, and each receipt lists them", inbound.Applied.Number)
+	}
+	c.shards[0].isStalled = false
+	c.run(time.Second)
+	c.expectBalances(100, 100, 100, 100)
+}

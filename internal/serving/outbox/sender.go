@@ -13,6 +13,8 @@ const (
 	// maxQueueSize bounds a channel's entries in memory. Later ones are loaded from the outbox, loadSize bytes at a time.
 	maxQueueSize = 8 << 20
 	loadSize     = 256 << 10
+	// A channel delivers no entry while maxUnsettledCount rejections await their refunds, because each receipt lists them all.
+	maxUnsettledCount = 2048
 	// queuedOverhead is the memory of a channel.Queued without its encoding.
 	queuedOverhead = 64
 	// The delay after a failure doubles from TickInterval up to maxRetryDelay.
@@ -186,6 +188,11 @@ func (s *sender) recordFailure() {
 	s.failureCount++
 }
 
+func (s *sender) awaitsRefunds() bool {
+	rejected := s.verified.Rejected
+	return len(rejected) >= maxUnsettledCount && rejected[len(rejected)-maxUnsettledCount].Number > s.head.Settled.Number
+}
+
 // advance starts whatever is due.
 func (s *sender) advance() {
 	now := s.dispatcher.now
@@ -202,7 +209,7 @@ func (s *sender) advance() {
 		return
 	}
 	// While a channel fails, one delivery at a time finds out when it works again.
-	for s.head.Stop == "" && s.sentCount < min(len(s.queue), s.window.maxEntryCount) && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) {
+	for s.head.Stop == "" && !s.awaitsRefunds() && s.sentCount < min(len(s.queue), s.window.maxEntryCount) && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) {
 		s.send(min(min(len(s.queue), s.window.maxEntryCount)-s.sentCount, channel.MaxDeliveryCount))
 	}
 	if s.window.isEmpty() && now >= s.probeAt && !s.isSettling {

@@ -20,6 +20,10 @@ type cluster struct {
 	slots, initialSlots *hashslot.Map
 	requiresTimedKeys   bool
 	maxBacklogSize      int
+	// sizeDivisor and queueSize, unless 0, lower the limits of the executors and the dispatchers.
+	sizeDivisor, queueSize int
+	// afterFaults, unless nil, precedes the checks of the payments.
+	afterFaults func()
 
 	// minClockOffset and maxClockOffset are the extremes of any node so far.
 	minClockOffset, maxClockOffset time.Duration
@@ -104,7 +108,9 @@ func (c *cluster) runShards(shardCount int, addShard func(config) (script func()
 			c.startScript(func() { c.reconcileDuringFaults(c.drawChance(0.5)) })
 		}
 		c.runUntil(time.Hour, func() bool { return len(c.scripts) == 0 })
-		c.links.heal()
+		if c.links.heal(); c.afterFaults != nil {
+			c.afterFaults()
+		}
 		c.checkPayments()
 	})
 	return c.statistics, err

@@ -35,7 +35,7 @@ func (s *server) getTerm(epoch gtid.Epoch) *term {
 	t := &term{server: s, epoch: epoch, ledAt: s.now}
 	t.dispatcher = outbox.NewDispatcher(outbox.Options{
 		Shard: s.clusterShard.shardIndex, Epoch: epoch, GetSlots: s.getSlots, Effects: t,
-		GetPublishedEpoch: s.getPublishedEpoch,
+		GetPublishedEpoch: s.getPublishedEpoch, MemoryBudget: s.clusterShard.cluster.queueSize,
 	})
 	s.term = t
 	s.schedule(0, t.tick)
@@ -88,9 +88,7 @@ func (s *server) awaitTickets(group *executor.Group, onDone func()) {
 func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
 	t.schedule(t.drawGoroutineDelay(), func() {
 		t.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
-			if executor.NewFailure(call, err).Reason == executor.ReasonDiskFull {
-				t.failf("X7", "a full disk has refused call=%s, which finishes payments that are already debited", call.Name())
-			}
+			t.checkOwnCall(call, err)
 			t.schedule(t.drawGoroutineDelay(), func() {
 				if result := call.GetChannelResult(); t.trace != nil && result != nil {
 					t.tracef(t.id, "  %s: error=%v%s", call.Name(), err, formatHeads(result.Heads))
@@ -134,6 +132,7 @@ func (s *server) receiveDelivery(delivery channel.Delivery, answer func(channel.
 		s.term.dispatcher.ObserveDelivery(&delivery)
 	}
 	s.executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
+		s.checkOwnCall(call, err)
 		receipt := call.GetReceipt(delivery.Header, err)
 		receipt.Time = s.shardClock.ReadHybrid().UnixNano()
 		answer(receipt)

@@ -33,6 +33,10 @@ type payers struct {
 	// legs is indexed by the amount minus firstAmount.
 	legs      []*leg
 	isStopped bool
+	// isPaused ends the random payments, and not the expiry.
+	isPaused bool
+	// accountPadding ends the key of each plain balance.
+	accountPadding string
 	// tagCount is the number of hash tags in each of the first shards.
 	tagCount int
 	// hasFullAccounts gives each tag an account near overflow.
@@ -56,6 +60,8 @@ type account struct {
 	// currency is empty for a plain balance.
 	currency string
 	floor    int64
+	// holdsText says that the key holds a string that is no integer.
+	holdsText bool
 }
 
 // payment is a TRANSFER, or an ATOMIC of several. Every attempt has the same text.
@@ -101,7 +107,7 @@ func (p *payers) start() {
 	interval := paymentDuration / time.Duration(drawElement(p.random, maxPaymentCount/8, maxPaymentCount/2, maxPaymentCount))
 	var pay func()
 	pay = func() {
-		if !p.isStopped && len(p.payments) < maxPaymentCount {
+		if !p.isStopped && !p.isPaused && len(p.payments) < maxPaymentCount {
 			p.sendPayment(p.drawPayment(), drawElement(p.random, 1, retryCount, retryCount))
 			if p.holders != nil {
 				p.sendLedgerRequests()
@@ -124,7 +130,7 @@ func (p *payers) addAccounts(tag string) {
 		return
 	}
 	addAccount := func(name string, balance int64, isPayer bool, delay time.Duration) {
-		added := &account{key: tag + name, tag: tag, openingBalance: balance, isPayer: isPayer}
+		added := &account{key: tag + name + p.accountPadding, tag: tag, openingBalance: balance, isPayer: isPayer}
 		p.accounts = append(p.accounts, added)
 		p.schedule(delay, func() { p.openAccount(added) })
 	}
@@ -149,7 +155,7 @@ func (p *payers) drawPayment() *payment {
 	legCount, prefix := 1, ""
 	if drawn.isAtomic {
 		legCount, prefix = 1+p.random.IntN(3), " DO 5 "
-		drawn.text = fmt.Sprintf("ATOMIC %s %d request%d", tag, startTime.Add(p.now).UnixMilli(), len(p.payments))
+		drawn.text = p.formatAtomicHeader(tag)
 	}
 	for range legCount {
 		isLocal, needsPayer := p.drawChance(0.15), p.drawChance(0.7)
@@ -168,6 +174,10 @@ func (p *payers) drawPayment() *payment {
 	}
 	p.payments = append(p.payments, drawn)
 	return drawn
+}
+
+func (p *payers) formatAtomicHeader(tag string) string {
+	return fmt.Sprintf("ATOMIC %s %d request%d", tag, startTime.Add(p.now).UnixMilli(), len(p.payments))
 }
 
 func (p *payers) formatPaymentID() string {

@@ -97,6 +97,7 @@ func (p *process) startServer() {
 		Shard: p.clusterShard.shardIndex, Engine: &s.engine, Replicator: s, ShardClock: p.shardClock,
 		RequiresTimedKeys: p.clusterShard.cluster.requiresTimedKeys, MaxBacklogSize: p.clusterShard.cluster.maxBacklogSize,
 		GetSlots: s.getSlots, GetPublishedEpoch: s.getPublishedEpoch, OnEntries: s.handleEntries, CheckSpace: s.checkSpace,
+		SizeDivisor: p.clusterShard.cluster.sizeDivisor,
 	})
 	p.server, s.stepper = s, s.executor.NewStepper()
 	s.schedule(s.drawDuration(0, maxFirstExchangeDelay), func() { s.exchangeClocks(shardclock.MinExchangeInterval) })
