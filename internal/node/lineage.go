@@ -17,6 +17,9 @@ import (
 // recoveryFileName holds the signed statement of the latest recovery that the node knows.
 const recoveryFileName = "recovery.json.gz"
 
+// storeSource names the store as the source of a statement. It is no valid node ID.
+const storeSource = "the store"
+
 // evidenceKeeper holds the process's lineage.Evidence. It is safe for concurrent use.
 type evidenceKeeper struct {
 	mutex    sync.Mutex
@@ -58,7 +61,8 @@ func (h *Host) offerRecovery(signed []byte, source string) lineage.Proof {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.evidence.AddProof(proof) {
+	// The store has the signature of the present authority.
+	if k.evidence.AddProof(proof) || source == storeSource && k.evidence.RenewProof(proof) {
 		k.file.save(&signed)
 		h.notifyViewChange()
 	}

@@ -88,7 +88,7 @@ func (h *Host) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() {
 		defer close(views)
 		h.store.WatchShard(ctx, h.spec.Shard, func(view topology.ShardView) {
-			h.offerRecovery(view.SignedRecovery, "store")
+			h.offerRecovery(view.SignedRecovery, storeSource)
 			h.evidence.setRecord(view.Record)
 			h.notifyViewChange()
 			views <- view

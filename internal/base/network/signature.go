@@ -67,12 +67,38 @@ func (n *Network) Sign(statement []byte) (signed []byte, err error) {
 	return asn1.Marshal(envelope)
 }
 
+// RenewSignature returns the statement in signed with this process's signature, or nil if the same authority has issued both
+// certificates. It does not verify signed, which must come from where only a controller can write.
+func (n *Network) RenewSignature(signed []byte) ([]byte, error) {
+	if n.credentials == nil || len(signed) == 0 {
+		return nil, nil
+	}
+	envelope, err := decodeStatement(signed)
+	if err != nil {
+		return nil, err
+	}
+	if own := n.credentials.load().certificate.Leaf; len(envelope.Chain) > 0 {
+		signer, err := x509.ParseCertificate(envelope.Chain[0])
+		if err == nil && bytes.Equal(signer.RawIssuer, own.RawIssuer) && bytes.Equal(signer.AuthorityKeyId, own.AuthorityKeyId) {
+			return nil, nil
+		}
+	}
+	return n.Sign(envelope.Content.Statement)
+}
+
+func decodeStatement(signed []byte) (envelope signedStatement, err error) {
+	if _, err := asn1.Unmarshal(signed, &envelope); err != nil {
+		return envelope, fmt.Errorf("decode a signed statement: %w", err)
+	}
+	return envelope, nil
+}
+
 // Verify returns the statement in a result of Sign if one of signers has signed it, with a certificate
 // that was valid then. Without TLS no process has an identity, and Verify accepts every statement.
 func (n *Network) Verify(signed []byte, signers Signers) (statement []byte, err error) {
-	var envelope signedStatement
-	if _, err := asn1.Unmarshal(signed, &envelope); err != nil {
-		return nil, fmt.Errorf("decode a signed statement: %w", err)
+	envelope, err := decodeStatement(signed)
+	if err != nil {
+		return nil, err
 	}
 	if n.credentials != nil {
 		if err := envelope.verify(n.credentials.load().authorities, signers); err != nil {

@@ -92,3 +92,19 @@ func TestVerifyAcceptsOnlyStatementsOfNamedSigners(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewedSignatureOutlivesAuthority(t *testing.T) {
+	_, openOld := newSigningAuthority(t)
+	_, open := newSigningAuthority(t)
+	signed, err := openOld("c1").Sign([]byte("epoch=7"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	renewed, renewErr := open("c2").RenewSignature(signed)
+	if statement, err := open("voter").Verify(renewed, Signers{Identities: []string{"c2"}}); string(statement) != "epoch=7" {
+		t.Errorf("the renewed statement=%q has error=%v; expected the original", statement, errors.Join(renewErr, err))
+	}
+	if again, err := open("c3").RenewSignature(renewed); again != nil || err != nil {
+		t.Errorf("RenewSignature() has length=%d and error=%v under the same authority; expected nil", len(again), err)
+	}
+}

@@ -118,6 +118,7 @@ func Run(ctx context.Context, options Options) error {
 		c.monitor,
 		c.pollControlPlane,
 		c.watchSpares,
+		c.watchSignatures,
 		func(ctx context.Context) { c.election.run(ctx, c.runOperations) },
 	} {
 		group.Go(func() error { run(ctx); return nil })

@@ -147,18 +147,6 @@ func isCredible(witnesses []topology.NodeSpec) bool {
 	return len(witnesses) > 1 || len(witnesses) == 1 && witnesses[0].Role == shard.RoleVoter
 }
 
-// getDataOrigin returns the origin of the log of node id, or nil if that is empty or unknown.
-func (s Shard) getDataOrigin(id string) *shard.Origin {
-	health := s.Health[id]
-	if !health.Reachable || health.Status.History.Last().Sequence == 0 {
-		return nil
-	}
-	if election := health.Status.Durable.Election; election != nil {
-		return &election.Origin
-	}
-	return health.Status.Durable.GetConflictingOrigin()
-}
-
 // hasUnrecordedHistory reports whether node holds data of a history that the record
 // neither describes nor has replaced by a recovery.
 func (s Shard) hasUnrecordedHistory(node topology.NodeSpec) bool {
@@ -174,25 +162,6 @@ func (s Shard) compareWithRecord(origin shard.Origin) lineage.Order {
 // getLatestKnownEpoch returns an epoch of the latest generation that the node has promised, has fenced itself for, or can prove.
 func (h Health) getLatestKnownEpoch() gtid.Epoch {
 	return max(h.Status.Durable.PromisedEpoch, h.Status.Durable.GetSupersedingEpoch(), h.Status.SignedRecoveryEpoch)
-}
-
-// checkSingleHistory refuses nodes whose latest generation has two origins. Nothing
-// orders those, and a recovery would discard one of them.
-func (s Shard) checkSingleHistory() error {
-	var latest gtid.Epoch
-	idsByEpoch := make(map[gtid.Epoch][]string)
-	for _, node := range s.Layout.ListNodes() {
-		if origin := s.getDataOrigin(node.ID); origin != nil {
-			latest, idsByEpoch[origin.Epoch] = max(latest, origin.Epoch), append(idsByEpoch[origin.Epoch], node.ID)
-		}
-	}
-	for epoch, ids := range idsByEpoch {
-		if others := idsByEpoch[latest]; epoch != latest && epoch.Generation() == latest.Generation() {
-			return fmt.Errorf("nodes=%v with gtid_set=%s and nodes=%v with gtid_set=%s hold different histories; "+
-				"stop those with the wrong one, and move their data directories away", ids, s.Health[ids[0]].Status.History, others, s.Health[others[0]].Status.History)
-		}
-	}
-	return nil
 }
 
 // checkLogsKnown keeps a node that has not opened its log from counting as empty.

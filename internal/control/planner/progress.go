@@ -16,7 +16,9 @@ func ListWarnings(shard Shard) []string {
 		return []string{err.Error()}
 	}
 	var warnings []string
-	if ids := listIDs(shard.selectNodes(shard.hasUnrecordedHistory)); len(ids) > 0 {
+	if err := shard.checkSingleHistory(); err != nil {
+		warnings = append(warnings, "two stores have each started a history, and nothing is erased: "+err.Error())
+	} else if ids := listIDs(shard.selectNodes(shard.hasUnrecordedHistory)); len(ids) > 0 {
 		warnings = append(warnings, "the store does not know the history on "+strings.Join(ids, ", ")+
 			": it lacks a forced failover, or the shard was bootstrapped twice; run `cascade recover-store`")
 	}

@@ -18,14 +18,15 @@ const rebuildSeparator = "."
 // FindElectedPrimary returns the node that reports itself as the working primary
 // of the newest origin, whatever the store says.
 func (s Shard) FindElectedPrimary() (id string, found bool) {
-	for nodeID, health := range s.Health {
+	current := s.selectCurrentHealth()
+	for nodeID, health := range current {
 		status := health.Status
 		if health.Reachable && status.State == shard.StateLeading && status.Durable.Election != nil && !status.Durable.IsSuperseded() &&
 			status.PrimaryEpoch > s.Health[id].Status.PrimaryEpoch {
 			id = nodeID
 		}
 	}
-	for _, health := range s.Health {
+	for _, health := range current {
 		if health.getLatestKnownEpoch().Generation() > s.Health[id].Status.PrimaryEpoch.Generation() {
 			return "", false // It has missed a forced failover.
 		}

@@ -178,6 +178,9 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		Configuration:  durability.Configuration{Rule: shardView.Layout.Rule},
 		RecoverySource: &durability.Member{ID: source.ID, Incarnation: status.Durable.Incarnation, Zone: source.Zone, Region: source.Region},
 	}
+	if format >= shard.FormatVersion6 {
+		plan.Record.ReplacedEpochs = shardView.listKnownHistories()
+	}
 	shardView.Record, shardView.Layout = plan.Record, shardView.Layout.Clone()
 	for id, node := range shardView.Layout.Nodes {
 		if !shardView.Health[id].Reachable {
@@ -186,7 +189,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	}
 	if err := shardView.checkRuleIsMet(shardView.Layout.Rule, source, plan.Target); err != nil {
 		if revocationErr := checkRevocation(plan.Report.Revocation); revocationErr != nil {
-			err = fmt.Errorf("%w; besides, %v", err, revocationErr)
+			err = fmt.Errorf("%w; besides, %w", err, revocationErr)
 		}
 		return plan, err
 	}

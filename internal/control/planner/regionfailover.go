@@ -86,10 +86,11 @@ func (s Shard) findLatestStoreID() string {
 		return s.Health[primary].Status.Durable.StoreID
 	}
 	var states []shard.DurableState
+	current := s.selectCurrentHealth()
 	for _, node := range s.Layout.ListNodes() {
 		// A node that has fenced itself knows of a later recovery, but not of its store.
-		state := s.Health[node.ID].Status.Durable
-		if s.Health[node.ID].Reachable && state.HasStore() && !state.IsSuperseded() {
+		state := current[node.ID].Status.Durable
+		if current[node.ID].Reachable && state.HasStore() && !state.IsSuperseded() {
 			states = append(states, state)
 		}
 	}

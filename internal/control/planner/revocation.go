@@ -24,19 +24,10 @@ func (s Shard) assessRevocation(report adminapi.Recovery, confirmedTargets []str
 	if describeRisk(report) == "" {
 		return revocation // Every voter is fenced.
 	}
-	return s.assessVotersOf(report, confirmedTargets)
-}
-
-// assessVoters is assessRevocation for a shard that no recovery fences. MayCommit is true if the unreachable nodes could form a quorum.
-func (s Shard) assessVoters(confirmedTargets []string) adminapi.Revocation {
-	return s.assessVotersOf(adminapi.Recovery{}, confirmedTargets)
-}
-
-func (s Shard) assessVotersOf(report adminapi.Recovery, confirmedTargets []string) (revocation adminapi.Revocation) {
 	known := s.listKnownNodes()
 	var unconfirmed []topology.NodeSpec
 	voterIDs, isComplete := s.listPossibleElectors(report)
-	if isComplete && report.Source != "" {
+	if isComplete {
 		revocation.FencedQuorum = s.findFencedQuorum(report)
 	}
 	for _, id := range listSorted(voterIDs, listIDs(s.Layout.ListNodes())) {

@@ -16,10 +16,11 @@ type Origin struct {
 	StoreID string `json:"store_id"`
 	// Configuration is in force for a log without a valid configuration frame.
 	Configuration durability.Configuration `json:"configuration"`
-	// SplitID, Forks and SharedEnd are those of the Record.
-	SplitID   string       `json:"split_id,omitempty"`
-	Forks     []split.Fork `json:"forks,omitempty"`
-	SharedEnd gtid.GTID    `json:"shared_end,omitzero"`
+	// SplitID, Forks, SharedEnd and ReplacedEpochs are those of the Record.
+	SplitID        string       `json:"split_id,omitempty"`
+	Forks          []split.Fork `json:"forks,omitempty"`
+	SharedEnd      gtid.GTID    `json:"shared_end,omitzero"`
+	ReplacedEpochs []gtid.Epoch `json:"replaced_epochs,omitempty"`
 }
 
 // IsSame reports whether other is a copy of o.

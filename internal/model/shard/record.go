@@ -32,12 +32,16 @@ type Record struct {
 	Forks []split.Fork `json:"forks,omitempty"`
 	// SharedEnd, unless zero, is set with Forks. The first primary takes the frames up to it from the other side of a split (H8).
 	SharedEnd gtid.GTID `json:"shared_end,omitzero"`
+	// ReplacedEpochs is set by a recovery from format version 6 on: the origin epochs of the histories that it knew, and so replaces (G1).
+	ReplacedEpochs []gtid.Epoch `json:"replaced_epochs,omitempty"`
 }
 
 // SetOrigin returns the record that gives the authority to the voters' logs,
 // starting from configuration (S7).
 func (r Record) SetOrigin(configuration durability.Configuration) Record {
-	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration, SplitID: r.SplitID, Forks: r.Forks, SharedEnd: r.SharedEnd}, nil
+	r.Origin, r.RecoverySource = &Origin{
+		Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration, SplitID: r.SplitID, Forks: r.Forks, SharedEnd: r.SharedEnd, ReplacedEpochs: r.ReplacedEpochs,
+	}, nil
 	return r
 }
 

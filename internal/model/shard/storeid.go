@@ -1,6 +1,9 @@
 package shard
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // groupSeparator encloses the name of a standby controller group in a store identity. No region's name has it.
 const groupSeparator = "@"
@@ -19,4 +22,12 @@ func GetControllerGroup(storeID string) string {
 	_, rest, _ := strings.Cut(storeID, groupSeparator)
 	group, _, _ := strings.Cut(rest, groupSeparator)
 	return group
+}
+
+// GetStoreStartTime returns the start of the operation that has allocated storeID, in Unix nanoseconds, or 0 if storeID has none.
+// It follows the etcd cluster ID and the controller group in hexadecimal digits.
+func GetStoreStartTime(storeID string) (startTime uint64) {
+	_, nonce, _ := strings.Cut(storeID, "-")
+	_, _ = fmt.Sscanf(nonce[strings.LastIndex(nonce, groupSeparator)+1:], "%x", &startTime)
+	return startTime
 }

@@ -22,6 +22,15 @@ func (e *Evidence) AddProof(proof Proof) bool {
 	return isLater
 }
 
+// RenewProof replaces e.Proof by proof if that has another signature of the same history, and reports whether it does.
+func (e *Evidence) RenewProof(proof Proof) bool {
+	isRenewed := len(proof.signed) > 0 && Compare(proof.history, e.Proof.history) == Same
+	if isRenewed {
+		e.Proof = proof
+	}
+	return isRenewed
+}
+
 // HasReadStore reports whether the process has last read the store that state names.
 func (e *Evidence) HasReadStore(state *shard.DurableState) bool {
 	return e.Record.StoreID != "" && e.Record.StoreID == state.StoreID

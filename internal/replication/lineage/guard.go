@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -121,6 +122,13 @@ func (g *Guard) RequestContactCheck(voterID string) bool {
 // routes list it. hasLed is true once it has been elected, which needs a stronger check.
 func (g *Guard) PermitsReads(hasLed bool) bool {
 	return g.state != Superseded && (g.hasCheckedReads || hasLed)
+}
+
+// MayYieldTo reports whether a leader of epoch may make a node of origin discard its log (G1). A stream names no origin, so a
+// later generation could be a conflicting history. A signed recovery must show that it is not.
+func (g *Guard) MayYieldTo(epoch gtid.Epoch, origin shard.Origin) bool {
+	own, latest := IdentifyOrigin(origin), g.evidence.Proof.history
+	return epoch.Generation() <= own.Generation() || own.IsFirst() || epoch.Generation() == latest.Generation() && Compare(own, latest) == Older
 }
 
 // HandleEvidence takes what the process has learned from the store, a controller or its disk.

@@ -190,3 +190,23 @@ func TestOnlyVotersPollOnceTheyHaveReadTheStore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySignedDescendantMakesRecoveredNodeDiscardItsLog(t *testing.T) {
+	own, sibling := shard.Origin{Epoch: ownHistory.OriginEpoch, StoreID: ownHistory.StoreID}, newHistory(2, 7, "aa-40", laterHistory)
+	for name, testCase := range map[string]struct {
+		origin   shard.Origin
+		known    HistoryID
+		mayYield bool
+	}{
+		"no later proof":      {own, ownHistory, false},
+		"conflicting history": {own, sibling, false},
+		"descendant":          {own, nextHistory, true},
+		"first history":       {shard.Origin{Epoch: 5}, ownHistory, true},
+	} {
+		var guard Guard
+		guard.HandleEvidence(Evidence{Proof: newProof(t, testCase.known)})
+		if mayYield := guard.MayYieldTo(nextHistory.OriginEpoch+1, testCase.origin); mayYield != testCase.mayYield {
+			t.Errorf("%s: may_yield=%t; expected %t", name, mayYield, testCase.mayYield)
+		}
+	}
+}

@@ -9,7 +9,7 @@ package lineage
 
 import (
 	"cmp"
-	"strings"
+	"slices"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -20,17 +20,21 @@ type HistoryID struct {
 	OriginEpoch gtid.Epoch `json:"origin_epoch,omitempty"`
 	// StoreID names the store that started the history. A rebuild of the store does not change it.
 	StoreID string `json:"origin_store_id,omitempty"`
+	// ReplacedEpochs is that of the shard.Record. It is empty if unknown.
+	ReplacedEpochs []gtid.Epoch `json:"replaced_epochs,omitempty"`
 }
 
 // IdentifyOrigin returns the history that origin starts.
-func IdentifyOrigin(origin shard.Origin) HistoryID { return HistoryID{origin.Epoch, origin.StoreID} }
+func IdentifyOrigin(origin shard.Origin) HistoryID {
+	return HistoryID{origin.Epoch, origin.StoreID, origin.ReplacedEpochs}
+}
 
 // IdentifyRecord returns the history of record, even before the voters have set its origin.
 func IdentifyRecord(record shard.Record) HistoryID {
 	if record.Origin != nil {
 		return IdentifyOrigin(*record.Origin)
 	}
-	return HistoryID{record.Epoch, record.StoreID}
+	return HistoryID{record.Epoch, record.StoreID, record.ReplacedEpochs}
 }
 
 // Generation counts the recoveries that precede the history.
@@ -44,20 +48,37 @@ const (
 	Same  Order = iota
 	Older       // A recovery has replaced the local history by the remote one.
 	Newer
-	Conflicting // Separate stores have started two histories of one generation.
+	Conflicting // Separate stores have started them, and neither descends from the other.
 )
 
-// Compare orders histories by generation alone, because the epochs within one are drawn at random (G1).
+// Compare orders histories by descent (G1). Only a history that is Older may be erased.
 func Compare(local, remote HistoryID) Order {
 	switch {
-	case local == remote:
+	case local.OriginEpoch == remote.OriginEpoch && local.StoreID == remote.StoreID:
 		return Same
-	case local.Generation() < remote.Generation():
+	case remote.descendsFrom(local):
 		return Older
-	case local.Generation() > remote.Generation():
+	case local.descendsFrom(remote):
 		return Newer
 	}
 	return Conflicting
+}
+
+// IsFirst reports whether a bootstrap or a split has started h. Every recovery of the shard descends from it.
+func (h HistoryID) IsFirst() bool { return h.Generation() == 0 || h.OriginEpoch.IsForked() }
+
+// descendsFrom reports whether the recoveries that led to h have replaced other. Each store counts generations by itself, so a
+// higher one is not enough. If h names no history of the generation of other, it must at least have started no earlier.
+func (h HistoryID) descendsFrom(other HistoryID) bool {
+	switch {
+	case h.Generation() <= other.Generation():
+		return false
+	case other.IsFirst():
+		return true
+	case slices.ContainsFunc(h.ReplacedEpochs, func(epoch gtid.Epoch) bool { return epoch.Generation() == other.Generation() }):
+		return slices.Contains(h.ReplacedEpochs, other.OriginEpoch)
+	}
+	return h.getStartTime() >= other.getStartTime()
 }
 
 // CompareOrigins is Compare for the histories of two origins.
@@ -78,8 +99,4 @@ func (h HistoryID) Replaces(other HistoryID) bool {
 	}
 }
 
-// getStartTime returns the part of a store identity that follows the etcd cluster ID: its operation's start in 16 hexadecimal digits.
-func (h HistoryID) getStartTime() string {
-	_, startTime, _ := strings.Cut(h.StoreID, "-")
-	return startTime
-}
+func (h HistoryID) getStartTime() uint64 { return shard.GetStoreStartTime(h.StoreID) }

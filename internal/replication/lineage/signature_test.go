@@ -3,6 +3,7 @@ package lineage
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"testing"
 
 	"example.com/cascade/internal/model/shard"
@@ -22,9 +23,9 @@ var (
 
 func newProof(t *testing.T, history HistoryID) Proof {
 	t.Helper()
-	signed, signErr := testSigner.SignRecovery(0, shard.Record{Epoch: history.OriginEpoch, StoreID: history.StoreID})
+	signed, signErr := testSigner.SignRecovery(0, shard.Record{Epoch: history.OriginEpoch, StoreID: history.StoreID, ReplacedEpochs: history.ReplacedEpochs})
 	proof, verifyErr := testVerifier.VerifyRecovery(signed)
-	if err := errors.Join(signErr, verifyErr); err != nil || proof.GetHistory() != history {
+	if err := errors.Join(signErr, verifyErr); err != nil || !reflect.DeepEqual(proof.GetHistory(), history) {
 		t.Fatalf("proof=%+v, error=%v; expected history=%+v", proof, err, history)
 	}
 	return proof

@@ -40,7 +40,7 @@ func (f *ViewFilter) OfferStoreView(view topology.ShardView, state shard.Durable
 	case record.StoreID == f.Record.StoreID && (record.Revision < f.RecordRevision || view.Plan.LayoutRevision < f.Plan.LayoutRevision):
 		f.RestoredStoreID = record.StoreID
 	case record.StoreID == f.Record.StoreID, f.Record.StoreID == "", state.StoreID == "",
-		record.StoreID == state.StoreID, record.Epoch.Generation() > state.PromisedEpoch.Generation():
+		record.StoreID == state.StoreID, record.Epoch.Generation() > state.PromisedEpoch.Generation() && !isConflicting(state, record):
 		f.ShardView, f.RecordRevision = view, record.Revision
 	default:
 		return false
@@ -88,4 +88,9 @@ func (f *ViewFilter) OfferPeerView(selfID, senderID string, view topology.ShardV
 // hasLaterLayout reports whether view has the store of other, and a later layout.
 func hasLaterLayout(view, other *topology.ShardView) bool {
 	return view.Record.StoreID == other.Record.StoreID && view.Plan.LayoutRevision > other.Plan.LayoutRevision
+}
+
+// isConflicting reports whether the history of record conflicts with that of a node with state.
+func isConflicting(state shard.DurableState, record shard.Record) bool {
+	return state.Election != nil && Compare(IdentifyOrigin(state.Election.Origin), IdentifyRecord(record)) == Conflicting
 }

@@ -107,7 +107,8 @@ func (r *Replica) handleConflict(request tree.Request, refusal tree.Refusal) {
 		r.declareErrant(request, refusal)
 		return
 	}
-	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch || refusal.Epoch.IsForeignTo(r.state.PromisedEpoch) {
+	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch || refusal.Epoch.IsForeignTo(r.state.PromisedEpoch) ||
+		!r.lineage.MayYieldTo(refusal.Epoch, *r.getOrigin()) {
 		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", request.Parent, request.Start)
 		r.upstream.RecordConflict()
 		return

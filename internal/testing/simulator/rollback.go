@@ -35,7 +35,8 @@ type unmarkedRollback struct{}
 // rollBack restores the node's image. It mostly waits until the store can prove
 // the loss, so that few runs leave the fault model.
 func (n *node) rollBack(duration time.Duration) bool {
-	r := rollback{n.image.state.Incarnation, n.image.state.PromisedEpoch, n.image.history.Last()}
+	// A disk whose log was damaged answers for the end that it had, and its votes count for no shorter log (D7).
+	r := rollback{n.image.state.Incarnation, n.image.state.PromisedEpoch, gtid.Max(n.image.history.Last(), n.image.state.EndBeforeDamage)}
 	if !r.isProvenBy(n.id, n.store.marks.Marks) && !n.drawChance(0.2) {
 		return false
 	}
