@@ -302,6 +302,16 @@ func (d *Donor) exportStorage(id string) (manifest Manifest, err error) {
 		manifest.RecordFiles = recordFiles
 	}
 	manifest.Files, err = listFiles(d.options.FS, d.getPath(id, ""), "")
+	// A crash during a flush leaves an uncommitted tail, which is no part of the snapshot.
+	committedSizes := make(map[string]int64, len(manifest.RecordFiles))
+	for _, file := range manifest.RecordFiles {
+		committedSizes[file.Name] = file.Size
+	}
+	for index, file := range manifest.Files {
+		if size, isRecordFile := committedSizes[file.Name]; isRecordFile {
+			manifest.Files[index].Size = min(file.Size, size)
+		}
+	}
 	return manifest, err
 }
 

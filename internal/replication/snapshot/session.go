@@ -79,7 +79,9 @@ func (c Client) openSession(ctx context.Context, exportTimeout time.Duration) (_
 		GotConn: func(info httptrace.GotConnInfo) { session.isDatagram.Store(network.IsDatagram(info.Conn)) },
 	})
 	if session.Manifest, err = call[Manifest](ctx, c, http.MethodPost, sessionsPath, nil); err == nil {
-		err = session.validate()
+		if err = session.validate(); err != nil && namePattern.MatchString(session.SessionID) {
+			c.deleteSession(ctx, session.SessionID)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start snapshot on donor=%s: %w", c.URL, err)
