@@ -25,6 +25,8 @@ type Features struct {
 	HasMonotonicHolds bool
 	// HasImportBlocks is true if an account may be blocked until its import ends.
 	HasImportBlocks bool
+	// HasRejectionCheckpoints is true if every primary updates the hashes that some rejections of a channel hold.
+	HasRejectionCheckpoints bool
 }
 
 // GetFeatures returns the features of a shard at version v.
@@ -33,6 +35,6 @@ func (v FormatVersion) GetFeatures() Features {
 	return Features{
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
 		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasAccounts: isVersion5, HasSplits: isVersion5,
-		HasMonotonicHolds: v >= FormatVersion6, HasImportBlocks: v >= FormatVersion6,
+		HasMonotonicHolds: v >= FormatVersion6, HasImportBlocks: v >= FormatVersion6, HasRejectionCheckpoints: v >= FormatVersion6,
 	}
 }

@@ -90,6 +90,11 @@ func runAtomic(e *execution, call *Call) error {
 	if stored.reply != nil && (!payments.isDuplicate || !payments.isRestored) {
 		return e.writeAtomicReply(call, stored, false)
 	}
+	if payments.isPending && payments.refusal != nil { // A repair may have restored only some of its legs so far.
+		if err := e.checkDeclineIsFinal(call); err != nil {
+			return err
+		}
+	}
 	if call.hasCrossSlotLegs && !payments.isDuplicate && payments.refusal == nil {
 		if payments.refusal = e.findDeclinedLeg(call.queued[call.conditionCount:]); payments.refusal != nil && !errors.As(payments.refusal, new(replyError)) {
 			return payments.refusal

@@ -1,7 +1,6 @@
 package command
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -10,10 +9,7 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 )
 
-// The destination decides each entry once, in order, and keeps its rejections, because a source may ask again.
-// The source keeps those that it has refunded, for a replay.
-//
-//	rejection: prefixRejection, channel, number (8 bytes) -> reason (1 byte)
+// The destination decides each entry once, in order, and keeps its rejections (rejections.go).
 
 // errUndecided leaves an entry, and all after it, for a later delivery.
 var errUndecided = errors.New("the delivery has spent its budget, or the disk is exhausted")
@@ -115,8 +111,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, dec
 			continue
 		}
 		decided.Rejected = append(decided.Rejected, rejection)
-		head.Rejections, head.LastRejection = rejection.ExtendHash(head.Rejections), rejection.Number
-		e.putRejection(head.ID, rejection)
+		e.addRejection(head, rejection)
 	}
 	if len(decided.Entries) > 0 {
 		head.Journal = e.putJournal(reservedInbound, head.ID, decided, head.Applied.Number, head.Journal, 0)
@@ -191,17 +186,4 @@ func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (re
 	}
 	receipt.CreditedAt = e.getLatestGTID()
 	return receipt, err
-}
-
-func (e *execution) putRejection(id channel.ID, rejection channel.Rejection) {
-	e.putElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixRejection, id, rejection.Number), []byte{byte(rejection.Reason)})
-}
-
-// readRejections returns those with numbers in (after, last].
-func readRejections(reader Reader, id channel.ID, after, last uint64) (rejections channel.Rejections, err error) {
-	err = reader.IterateElements(appendNumberedKey(nil, prefixRejection, id, after+1), appendNumberedKey(nil, prefixRejection, id, last+1), false, func(key, value []byte) bool {
-		rejections = append(rejections, channel.Rejection{Number: binary.BigEndian.Uint64(key[1+channelIDSize:]), Reason: channel.Reason(value[0])})
-		return true
-	})
-	return rejections, err
 }

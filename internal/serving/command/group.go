@@ -116,14 +116,18 @@ func (e *execution) startGroup(collector *legCollector, refusal legRefusal) erro
 
 // holdLegs stores a new group of legs, which are debited.
 func (e *execution) holdLegs(group uint64, legs []channel.Entry, progress groupProgress) error {
-	held := channel.Held{HeldLegCount: int64(len(legs))}
-	for index, leg := range legs {
-		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index)), leg.Append(e.writeBuffer[:0]))
-		held.HeldTotal += uint64(leg.Amount)
-	}
 	progress.debitedAt = uint64(e.gtid.Sequence)
 	e.putElement(newGroupAgeKey(group, progress.debitedAt), nil)
 	e.putGroup(group, progress)
+	return e.putLegs(group, 0, legs)
+}
+
+func (e *execution) putLegs(group uint64, firstIndex int, legs []channel.Entry) error {
+	held := channel.Held{HeldLegCount: int64(len(legs))}
+	for index, leg := range legs {
+		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(firstIndex+index)), leg.Append(e.writeBuffer[:0]))
+		held.HeldTotal += uint64(leg.Amount)
+	}
 	_, err := e.addHeld(held)
 	return err
 }

@@ -140,12 +140,7 @@ func (e *execution) overruleOutcomes(head *channel.Inbound, batch channel.Batch)
 	if err != nil || !hasChanged {
 		return err
 	}
-	all, err := readRejections(e.reader, head.ID, 0, head.Applied.Number)
-	head.Rejections, head.LastRejection = 0, 0
-	for _, rejection := range all {
-		head.Rejections, head.LastRejection = rejection.ExtendHash(head.Rejections), rejection.Number
-	}
-	return err
+	return e.rehashRejections(head, batch.Previous.Number)
 }
 
 // NewRestoreCall returns a call that debits, on the source, the payments of a batch of the destination's
@@ -176,7 +171,12 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 			return nil
 		}
 		for entry := range rest.Entries.List() {
-			if result.NeedsMoreSteps = !e.startStep(); result.NeedsMoreSteps {
+			if result.NeedsMoreSteps = !e.startStep(); !result.NeedsMoreSteps {
+				if result.NeedsMoreSteps, err = e.restoreLargeGroup(entry, rest.Rejected.FindReason(head.Sent.Number+1), result); err != nil {
+					return err
+				}
+			}
+			if result.NeedsMoreSteps {
 				rest, _ = rest.CutAfter(head.Sent.Number)
 				break
 			}

@@ -36,6 +36,8 @@ type Store struct {
 
 	// UnpredictedReadCount counts the GetElement calls that Call.ListElementKeys did not announce.
 	UnpredictedReadCount int
+	// VisitedCount counts the elements that iterations have visited.
+	VisitedCount int
 	// SkippedTombstoneCount counts the deleted elements that iterations have passed.
 	SkippedTombstoneCount int
 
@@ -271,8 +273,10 @@ func (s *Store) IterateElements(lower, upper []byte, reverse bool, visit func(ke
 		case key < string(lower) || key >= string(upper):
 		case s.tombstones[key]:
 			s.SkippedTombstoneCount++
-		case !visit(s.borrow([]byte(key)), s.borrow(s.Elements[key])):
-			return nil
+		default:
+			if s.VisitedCount++; !visit(s.borrow([]byte(key)), s.borrow(s.Elements[key])) {
+				return nil
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,44 @@
+package command
+
+import (
+	"cmp"
+
+	"example.com/cascade/internal/model/channel"
+)
+
+// Release 0.5.0 has paid groups whose restore exceeds a frame. Their legs are debited in steps, before the entry that lists
+// them is appended. Meanwhile the group awaits one promise with a zero channel, whose number counts its legs so far.
+// That keeps its payments pending, and prevents its release.
+
+// restoreLargeGroup debits some legs of such a group, and reports whether entry has to wait for a later call.
+func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reason, result *ChannelResult) (isWaiting bool, err error) {
+	if len(entry.Legs) <= e.primary.getStepBudget() || reason == channel.ReasonMoved || e.primary.isForeign(entry.From) {
+		return false, nil
+	}
+	progress, found, err := e.readGroup(entry.Group)
+	if err != nil || found && (len(progress.promises) != 1 || progress.promises[0].ID != channel.ID{}) {
+		return false, err
+	}
+	if entry.IsTakeover() && !found { // The group may be finished, as restoreEntry finds out.
+		return false, nil
+	}
+	if !found {
+		progress = groupProgress{debitedAt: uint64(e.gtid.Sequence), promises: make([]awaitedEntry, 1)}
+		e.putElement(newGroupAgeKey(entry.Group, progress.debitedAt), nil)
+	}
+	count, index := &progress.promises[0].number, uint64(0)
+	for leg := range entry.Legs.List() {
+		if index++; index <= *count {
+			continue
+		}
+		if isWaiting && e.isBudgetSpent() {
+			break
+		}
+		if err := cmp.Or(e.restoreDebit(newGroupRoute(entry.Group), leg, false, result), e.putLegs(entry.Group, int(*count), []channel.Entry{*leg})); err != nil {
+			return false, err
+		}
+		*count, isWaiting = index, true
+	}
+	e.putGroup(entry.Group, progress)
+	return isWaiting, nil
+}
