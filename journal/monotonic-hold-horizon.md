@@ -8,7 +8,7 @@ What remains to decide is how much a new primary adds for the time since its pre
 | Option | Verdict |
 |---|---|
 | Nothing | Safe, but each failover loses its gap and up to 500 ms. `TestHoldAgesThroughFailovers` has ten, and its mutant shows the loss. |
-| The voters' clocks, after an exchange in the new epoch | Never early, but late by any difference between the steady clocks of a bare majority. It is what a shard does before format version 6. |
+| The voters' clocks, after an exchange in the new epoch | Built first for shards before format version 6, as never early. That was wrong: after `move-region` the new voters have exchanged, and agree on a later time. It is also late by any difference between the steady clocks of a bare majority. |
 | The time since storage applied the write | Not built. A primary that loses its majority leaves its last writes uncommitted, so a successor would lose the whole outage. |
 | The last applied horizon plus its age, if a later write is unapplied | Not built, since it is unsafe. The later write may be another primary's, which has lost time and placed holds on that scale. |
 | The time since the write's frame reached this process | Chosen. The element names its GTID, and the executor keeps the arrival times of the log's last 128 steps of 10 ms. |
@@ -19,8 +19,9 @@ A process that has restarted counts from its start. So a stop of all voters dela
 
 ## The activation
 
-A primary of 0.5.0 raises the horizon to the voters' clocks, so the new rule needs format version 6. The deadlines of live holds are on the scale of those clocks, and the horizon may be behind it just after a failover.
-It therefore catches up once more, with the first exchange in the primary's epoch, and is monotonic from that write on. The element itself says which rule applies.
+A primary of 0.5.0 raises the horizon to the voters' clocks, so the new rule needs format version 6. Until then deadlines stay on the scale of those clocks, and the horizon follows them no faster than a steady clock can run, for which each deadline allows. No jump ends a hold.
+Never following them would be safe too, but after an outage of 10 minutes every new hold would be that late until the activation.
+The horizon becomes monotonic with the first write in version 6 that knows the voters' clocks, since before any exchange it starts at 0. The element itself says which rule applies.
 
 A monotonic horizon needs no other voter's admin port, so `cause=clock` no longer occurs.
 

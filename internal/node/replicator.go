@@ -6,6 +6,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/serving/command"
 )
 
 // Propose implements executor.Replicator.
@@ -33,7 +34,11 @@ func (r *ReplicaRuntime) propose(header frame.Header, first gtid.Sequence, paylo
 		tracepoint.RecordNow(tracepoint.Sealed, last.Sequence, last.Sequence+gtid.Sequence(header.Count))
 		header.Time = r.host.shardClock.ReadHybrid()
 		proposed := frame.Build(last, header, payload)
-		r.step(func(replica *protocol.Replica) { err = replica.Propose(proposed) })
+		propose := (*protocol.Replica).Propose
+		if header.Count == 1 && command.IsLedgerClockWrite(payload) {
+			propose = (*protocol.Replica).ProposePeriodic
+		}
+		r.step(func(replica *protocol.Replica) { err = propose(replica, proposed) })
 	}
 	return err
 }

@@ -64,6 +64,6 @@ func (c *Clock) EndExchange(startedAt time.Time, samples []Sample, isVoter bool)
 		c.Start(slices.MinFunc(readings, func(a, b Reading) int { return a.Steady.Compare(b.Steady) }).Steady)
 	}
 	if isVoter {
-		c.synchronize(readings, voterCount, startedAt, maxDelay)
+		c.synchronize(readings, voterCount, maxDelay)
 	}
 }

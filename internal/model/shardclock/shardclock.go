@@ -32,17 +32,6 @@ type Interval struct {
 	Earliest, Latest time.Time
 	// agreed is Latest without this voter's own wall clock, and agreedSteady without any. Both are zero as long as Earliest is.
 	agreed, agreedSteady time.Time
-	// exchangedAt is the monotonic time at which the exchange began that Earliest comes from.
-	exchangedAt time.Time
-}
-
-// RequireExchangeSince returns i, without its Earliest unless that comes from an exchange which began at or after since.
-// A voter that was cut off keeps advancing its bounds, although the majority's steady clocks may have stopped meanwhile.
-func (i Interval) RequireExchangeSince(since time.Time) Interval {
-	if i.exchangedAt.Before(since) {
-		i.Earliest = time.Time{}
-	}
-	return i
 }
 
 // maxSteadyDrift is how far a steady clock can slew between two exchanges of readings.
@@ -54,8 +43,12 @@ func (i Interval) ComputeDeadline(timeout time.Duration) time.Time {
 	if i.agreed.IsZero() {
 		return i.Latest.Add(timeout)
 	}
-	return chooseEarlier(chooseEarlier(i.Latest, i.agreed.Add(maxSteadyDrift)).Add(timeout), i.agreedSteady.Add(maxSteadyDrift+timeout+timeout/slewDivisor))
+	return chooseEarlier(chooseEarlier(i.Latest, i.agreed.Add(maxSteadyDrift)).Add(timeout), i.agreedSteady.Add(maxSteadyDrift+ComputeMaxAdvance(timeout)))
 }
+
+// ComputeMaxAdvance returns how far a steady clock can advance within elapsed. Earliest can advance further, by a jump: a voter that was cut off,
+// or new voters, have kept running while the steady clocks of the others were stopped. ComputeDeadline allows for no jump.
+func ComputeMaxAdvance(elapsed time.Duration) time.Duration { return elapsed + elapsed/slewDivisor }
 
 // Clock is one voter's knowledge of the time. It is safe for concurrent use.
 type Clock struct {
@@ -67,8 +60,6 @@ type Clock struct {
 	own       Reading
 	// earliest and latest are the bounds that other voters' readings have given, or zero.
 	earliest, latest, latestSteady time.Time
-	// exchangedAt is that of Interval.
-	exchangedAt time.Time
 	// Until isStarted, the steady clock shows the wall clock plus startOffset, and supports no bound.
 	isStarted   bool
 	startOffset time.Duration
@@ -155,7 +146,7 @@ func (c *Clock) Now() Interval {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
-	interval := Interval{Earliest: c.earliest, Latest: c.getLatest(), exchangedAt: c.exchangedAt}
+	interval := Interval{Earliest: c.earliest, Latest: c.getLatest()}
 	if !c.earliest.IsZero() {
 		interval.agreed, interval.agreedSteady = chooseLater(c.latest, c.own.Steady), chooseLater(c.latestSteady, c.own.Steady)
 	}
@@ -169,11 +160,11 @@ func (c *Clock) getLatest() time.Time {
 // Synchronize takes fresh readings of the other voters that have answered, out of
 // voterCount with this one. Without a majority, or before Start, it changes nothing.
 func (c *Clock) Synchronize(others []Reading, voterCount int) {
-	c.synchronize(others, voterCount, time.Now(), 0)
+	c.synchronize(others, voterCount, 0)
 }
 
-// synchronize is Synchronize for readings that were requested after startedAt, and are behind by up to maxDelay.
-func (c *Clock) synchronize(others []Reading, voterCount int, startedAt time.Time, maxDelay time.Duration) {
+// synchronize is Synchronize for readings that are behind by up to maxDelay.
+func (c *Clock) synchronize(others []Reading, voterCount int, maxDelay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
@@ -189,7 +180,7 @@ func (c *Clock) synchronize(others []Reading, voterCount int, startedAt time.Tim
 	minSteady, maxSteady := findMajorityRange(steadyTimes, majority)
 	c.earliest, c.latest, c.latestSteady = chooseEarlier(minWall, minSteady), chooseLater(maxWall, maxSteady), maxSteady
 	// This corrects a voter that was down, or that started with a wrong clock. A slow answer sets no clock back.
-	c.own.Steady, c.exchangedAt = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady.Add(maxDelay)), startedAt
+	c.own.Steady = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady.Add(maxDelay))
 }
 
 func (c *Clock) advance() {

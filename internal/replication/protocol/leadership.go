@@ -40,12 +40,18 @@ type roundSample struct {
 
 // Propose appends proposed, if this node is accepting writes in its epoch and the
 // log ends just before it (C1). Otherwise it returns ErrNotPrimary.
-func (r *Replica) Propose(proposed frame.Frame) error {
+func (r *Replica) Propose(proposed frame.Frame) error { return r.propose(proposed, true) }
+
+// ProposePeriodic is Propose for a frame that no client has caused, so that the shard may count as idle.
+func (r *Replica) ProposePeriodic(proposed frame.Frame) error { return r.propose(proposed, false) }
+
+func (r *Replica) propose(proposed frame.Frame, isClientWrite bool) error {
 	if !r.isAccepting() || proposed.Epoch() != r.leadership.epoch || proposed.Previous() != r.log.Last() {
 		return shard.ErrNotPrimary
 	}
-	r.appendFrame(proposed)
-	r.elector.ObserveWrite(r.clock.now)
+	if r.appendFrame(proposed); isClientWrite {
+		r.elector.ObserveWrite(r.clock.now)
+	}
 	r.measureLags()
 	r.publish()
 	return nil

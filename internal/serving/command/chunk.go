@@ -2,7 +2,6 @@ package command
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -112,28 +111,6 @@ func appendCutChunk(cut []writeset.Write, record, element writeset.Write, last g
 	record.Key, record.Value = newJournalKey(reservedOutbound, id, index.end.Number, index.timeMs), record.Value[:len(record.Value)-len(batch.Entries)+keptSize]
 	element.Key, element.Value = appendNumberedKey(nil, prefixChunk, id, index.end.Number), index.append(nil)
 	return append(cut, record, element), nil
-}
-
-// FindOldestUnsettled returns the sequence of the oldest transaction whose payment may be unsettled, or math.MaxInt64.
-func FindOldestUnsettled(reader Reader) (oldest gtid.Sequence, err error) {
-	oldest = math.MaxInt64
-	heads, err := listHeads(reader, prefixOutbound, decodeOutbound)
-	for index := 0; index < len(heads) && err == nil; index++ {
-		err = listChunks(reader, heads[index].ID, heads[index].Settled.Number, false, func(chunk chunkIndex) bool {
-			oldest = min(oldest, gtid.Sequence((&decoder{remaining: chunk.sequences}).readUvarint()))
-			return false
-		})
-	}
-	// A group's later entries are in later chunks than its debits, and a displaced entry is in none.
-	groupErr := reader.IterateElements([]byte{prefixGroupAge}, []byte{prefixGroupAge + 1}, false, func(key, _ []byte) bool {
-		oldest = min(oldest, gtid.Sequence(binary.BigEndian.Uint64(key[1:])))
-		return false
-	})
-	displacedErr := reader.IterateElements([]byte{prefixDisplaced}, []byte{prefixDisplaced + 1}, false, func(_, _ []byte) bool {
-		oldest = 1
-		return false
-	})
-	return oldest, cmp.Or(err, groupErr, displacedErr)
 }
 
 // loadEntries returns the entries after the number after with their memos, up to about maxSize bytes.

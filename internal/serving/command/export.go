@@ -20,7 +20,7 @@ func runExport(e *execution, call *Call) error {
 		return err
 	}
 	var keys, values [][]byte
-	if cursor, err = e.reader.ScanKeys(cursor, exportPageSize, func(key, encoded []byte) {
+	if cursor, err = e.scanKeys(cursor, exportPageSize, func(key, encoded []byte) {
 		value, err := decodeValue(encoded)
 		_, isInteger := resp.ParseInteger(value.payload)
 		if err == nil && !IsReservedKey(key) && (value.kind == kindAccount || value.kind == kindPayment || value.kind == kindString && isInteger) {

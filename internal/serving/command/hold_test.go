@@ -223,3 +223,21 @@ func TestAccountsNeedFormatVersion5(t *testing.T) {
 		t.Errorf("keys=%q elements=%q, expected none", store.Keys, store.Elements)
 	}
 }
+
+// The account has preceded the first exchange of readings, and the activation follows the hold before the primary has committed the time.
+func TestHorizonReachesScaleOfDeadlinesBeforeItBecomesMonotonic(t *testing.T) {
+	connection := newConnection()
+	store, synchronized := connection.Store, connection.Store.Now
+	store.Version, store.Now.Earliest = shard.FormatVersion5, time.Time{}
+	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
+	store.Now = synchronized
+	expectReply(t, connection, "HOLD {a}h {a}x 1 TIMEOUT 1000", "*2 ok...")
+	store.Version, store.Now.Earliest = shard.FormatVersion6, time.Time{}
+	if err := store.GetInterpreter().AdvanceLedgerClock(store, 0); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"held", "expired"} {
+		advanceTime(t, store, 999*time.Millisecond)
+		expectReply(t, connection, "HGET {a}h status", expected)
+	}
+}

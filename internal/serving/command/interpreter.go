@@ -151,7 +151,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	if err != nil {
 		e.rollBack()
 	}
-	e.precomputation, e.collector = nil, nil
+	e.precomputation, e.collector, e.ticket.Slot = nil, nil, call.slot
 	i.state.watches.commitModified()
 	return err
 }

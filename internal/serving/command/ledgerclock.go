@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"math"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
@@ -15,7 +17,7 @@ import (
 // The hold horizon gains only elapsed monotonic time, and a deadline is the horizon plus the timeout. No wall clock or steady clock
 // takes part, so none can end a hold early or late. Before format version 6 the horizon follows the voters' clocks instead.
 //
-//	prefixLedgerClock -> hold horizon, closed time (varints), and from format version 6 on the GTID of the write
+//	prefixLedgerClock -> hold horizon, closed time (varints), GTID of the write, is monotonic (uvarints); release 0.5.0 writes and reads only the first two
 
 // LedgerClockInterval is how often a primary must call AdvanceLedgerClock. A shard with accounts commits a frame this often, even if it is idle.
 const LedgerClockInterval = 500 * time.Millisecond
@@ -27,11 +29,11 @@ type ledgerClock struct {
 	holdHorizonMs int64
 	// closedMs is a time up to which the statements are complete: every later line gets a later time.
 	closedMs int64
-	// writer is the transaction that has written a monotonic horizon, and zero for one that follows the voters' clocks.
+	// writer is the transaction that has written the clock, or zero if release 0.5.0 has.
 	writer gtid.GTID
+	// isMonotonic is false while the horizon follows the voters' clocks.
+	isMonotonic bool
 }
-
-func (c *ledgerClock) isMonotonic() bool { return c.writer.Sequence != 0 }
 
 // ledgerClockCache is the primary's copy.
 type ledgerClockCache struct {
@@ -48,12 +50,12 @@ func readLedgerClock(reader Reader) (clock ledgerClock, found bool, err error) {
 	}
 	input := decoder{remaining: encoded}
 	if clock.holdHorizonMs, clock.closedMs = input.readVarint(), input.readVarint(); len(input.remaining) > 0 {
-		clock.writer = input.readGTID()
+		clock.writer, clock.isMonotonic = input.readGTID(), input.readUvarint() == 1
 	}
 	return clock, true, input.err
 }
 
-// ReadLedgerClockWriter returns the transaction that has last written a monotonic hold horizon, or zero.
+// ReadLedgerClockWriter returns the transaction that has last written the clock, or zero if that is unknown.
 func ReadLedgerClockWriter(reader Reader) (gtid.GTID, error) {
 	clock, _, err := readLedgerClock(reader)
 	return clock.writer, err
@@ -92,21 +94,24 @@ func (e *execution) startLedgerClock() error {
 	return err
 }
 
-// advanceHoldHorizon adds elapsed to the horizon. One of an earlier format version becomes monotonic once
-// it has caught up with the voters' clocks, because the deadlines of its live holds are on their scale.
+// advanceHoldHorizon adds elapsed to the horizon. Before format version 6 it also approaches the voters' clocks, on whose scale the deadlines
+// are, but no faster than a steady clock can run. It becomes monotonic once it has been on that scale.
 func (e *execution) advanceHoldHorizon(elapsed time.Duration) {
 	cache, clock := &e.primary.ledgerClock, e.transaction.Clock()
-	if cache.isMonotonic() {
-		cache.holdHorizonMs, cache.writer = cache.holdHorizonMs+elapsed.Milliseconds(), e.gtid
+	previousMs := cache.holdHorizonMs
+	if cache.isMonotonic {
+		cache.holdHorizonMs += elapsed.Milliseconds()
 		return
 	}
-	cache.holdHorizonMs = max(cache.holdHorizonMs, min(cache.holdHorizonMs+elapsed.Milliseconds(), clock.Latest.UnixMilli()))
+	cache.holdHorizonMs = max(previousMs, min(previousMs+elapsed.Milliseconds(), clock.Latest.UnixMilli()))
 	if !clock.Earliest.IsZero() {
-		cache.holdHorizonMs = max(cache.holdHorizonMs, clock.Earliest.UnixMilli())
+		limitMs := previousMs + shardclock.ComputeMaxAdvance(elapsed).Milliseconds()
+		if previousMs < MaxHoldTimeout.Milliseconds() { // The horizon has started at 0, before any exchange of readings.
+			limitMs = math.MaxInt64
+		}
+		cache.holdHorizonMs = max(cache.holdHorizonMs, min(clock.Earliest.UnixMilli(), limitMs))
 	}
-	if e.transaction.FormatVersion().GetFeatures().HasMonotonicHolds && (!cache.isStored || !clock.Earliest.IsZero()) {
-		cache.writer = e.gtid
-	}
+	cache.isMonotonic = e.transaction.FormatVersion().GetFeatures().HasMonotonicHolds && (!cache.isStored || !clock.Earliest.IsZero())
 }
 
 // checkHoldClock loads the clock, and fails unless computeDeadline has what it needs.
@@ -114,7 +119,7 @@ func (e *execution) checkHoldClock() error {
 	if err := e.loadLedgerClock(); err != nil {
 		return err
 	}
-	if cache := &e.primary.ledgerClock; cache.isStored && !cache.isMonotonic() && e.transaction.Clock().Earliest.IsZero() {
+	if cache := &e.primary.ledgerClock; cache.isStored && !cache.isMonotonic && e.transaction.Clock().Earliest.IsZero() {
 		return ErrClockUnsynchronized
 	}
 	return nil
@@ -124,7 +129,7 @@ func (e *execution) checkHoldClock() error {
 func (e *execution) computeDeadline(timeoutMs int64) int64 {
 	cache := &e.primary.ledgerClock
 	deadlineMs := cache.holdHorizonMs + LedgerClockInterval.Milliseconds() + timeoutMs
-	if !cache.isMonotonic() {
+	if !cache.isMonotonic {
 		deadlineMs = max(deadlineMs, e.transaction.Clock().ComputeDeadline(time.Duration(timeoutMs)*time.Millisecond).UnixMilli())
 	}
 	return (deadlineMs/holdBucketMs + 1) * holdBucketMs
@@ -134,11 +139,9 @@ func (e *execution) putLedgerClock(elapsed time.Duration) {
 	cache := &e.primary.ledgerClock
 	e.advanceHoldHorizon(elapsed)
 	cache.closedMs, cache.isStored = e.getLineTime()-1, true
-	encoded := appendVarints(e.writeBuffer[:0], cache.holdHorizonMs, cache.closedMs)
-	if cache.isMonotonic() {
-		encoded = appendGTID(encoded, cache.writer)
-	}
-	e.putElement(ledgerClockKey, encoded)
+	cache.writer = e.gtid
+	encoded := appendGTID(appendVarints(e.writeBuffer[:0], cache.holdHorizonMs, cache.closedMs), cache.writer)
+	e.putElement(ledgerClockKey, appendUvarints(encoded, encodeBoolean(cache.isMonotonic)))
 }
 
 // getLineTime returns the time of a new line. A closed time far ahead of the shard's clock came from a wrong one, and is given up.
@@ -155,12 +158,17 @@ func (i *Interpreter) MayHaveAccounts() bool {
 	return i.state.ledgerClock.isStored || !i.state.ledgerClock.isLoaded
 }
 
+// IsLedgerClockWrite reports whether payload starts with a write of the clock, as each of AdvanceLedgerClock does.
+func IsLedgerClockWrite(payload []byte) bool {
+	writes := writeset.NewIterator(payload)
+	return writes.Next() && writes.Kind == writeset.PutElement && bytes.Equal(writes.Key, ledgerClockKey)
+}
+
 // HasMonotonicHolds reports whether the last AdvanceLedgerClock has written a horizon that needs no clock of another voter.
-func (i *Interpreter) HasMonotonicHolds() bool { return i.state.ledgerClock.isMonotonic() }
+func (i *Interpreter) HasMonotonicHolds() bool { return i.state.ledgerClock.isMonotonic }
 
 // AdvanceLedgerClock commits the present time in transaction, if the shard has accounts. An error is as for Execute.
 // elapsed is at most the monotonic time since the stored clock was written. Holds age by that much.
-// The Earliest of transaction must be zero unless it comes from an exchange of readings in the present epoch.
 func (i *Interpreter) AdvanceLedgerClock(transaction Transaction, elapsed time.Duration) error {
 	e := i.begin(transaction, nil)
 	err := e.loadLedgerClock()

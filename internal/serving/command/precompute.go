@@ -27,8 +27,9 @@ const firstPrecomputedCollection = 1 << 31
 // whose result can change without a write to its keys, which no lock prevents.
 type Precomputation struct {
 	call *Call
-	// isWrite outlives call, which is reused once it is answered.
+	// isWrite and slot outlive call, which is reused once it is answered.
 	isWrite bool
+	slot    int
 	// commands holds the precomputed commands, and keys their keys.
 	commands map[*Call]struct{}
 	keys     map[string]struct{}
@@ -63,7 +64,7 @@ func NewPrecomputation(call *Call) *Precomputation {
 	if !call.isTransaction() {
 		commands = []*Call{call}
 	}
-	p := &Precomputation{call: call, isWrite: call.IsWrite(), commands: map[*Call]struct{}{}, keys: map[string]struct{}{}}
+	p := &Precomputation{call: call, isWrite: call.IsWrite(), slot: call.slot, commands: map[*Call]struct{}{}, keys: map[string]struct{}{}}
 	isLinked := findLinkedToPayments(commands)
 	for _, command := range commands {
 		if isLinked[command] {
@@ -116,7 +117,9 @@ func findLinked(commands, unvisited []*Call) map[*Call]bool {
 // Run reads and the moment at which Writes become readable. A call that only
 // reads takes effect at the snapshot, and conflicts with nothing.
 func (p *Precomputation) ConflictsWith(other *Call) bool {
-	return p.isWrite && (other.IsKeyScan() || other.mayWriteAnyKey || slices.ContainsFunc(other.keys, func(key []byte) bool {
+	// The keys that a client's call does not name, such as the payer of a CAPTURE, are in its slot.
+	mayShareKeys := other.mayWriteAnyKey && (other.slot == NoSlot || other.slot == p.slot)
+	return p.isWrite && (other.IsKeyScan() || mayShareKeys || slices.ContainsFunc(other.keys, func(key []byte) bool {
 		_, found := p.keys[string(key)]
 		return found
 	}))
@@ -146,6 +149,9 @@ func (p *Precomputation) excludeDerivedReads(e *execution) error {
 	}
 	var readers []*Call
 	for command := range p.commands {
+		if command.IsKeyScan() {
+			continue // Only a snapshot can be scanned.
+		}
 		isReader := command.flags&commandspec.FlagLedger != 0
 		for index := 0; index < len(command.keys) && !isReader; index++ {
 			value, err := e.readValue(command.keys[index])

@@ -20,7 +20,8 @@ import (
 //
 // An entry is void if a repair has found another one that carries its payment. Its outcome then has no effect.
 //
-//	void: prefixVoid, channel, number (8 bytes) -> nothing
+//	void:   prefixVoid, channel, number (8 bytes) -> nothing
+//	resent: prefixVoid, channel, 0 (8 bytes) -> the last number whose entry is younger than its payment's record (uvarint); it holds back expiry
 
 // Move tells the waiters of the entry FromNumber of a settled channel that the entry ToNumber of the
 // channel to ToDestination carries their payment. ToNumber is 0 if this primary will not report the outcome.
@@ -28,6 +29,8 @@ type Move struct {
 	FromNumber, ToNumber uint64
 	ToDestination        int
 }
+
+func newLastResentKey(id channel.ID) []byte { return appendNumberedKey(nil, prefixVoid, id, 0) }
 
 func (e *execution) putVoid(route paymentRoute) {
 	e.putElement(appendNumberedKey(nil, prefixVoid, route.ID, route.number), nil)
@@ -94,6 +97,7 @@ func (e *execution) resendEntry(former paymentRoute, entry *channel.Entry, end *
 		entry.Memo, err = readMemo(e.reader, entry.Key)
 	}
 	route = e.appendEntry(end, entry)
+	e.putElement(newLastResentKey(route.ID), appendUvarints(nil, route.number))
 	return route, cmp.Or(err, e.replaceRoute(former, route, entry))
 }
 

@@ -126,6 +126,26 @@ func (e *execution) writeScanPage(nextCursor uint64, page *scanPage) error {
 	return nil
 }
 
+// checkVisitedCount precedes a command that bounds its own work, so that a transaction cannot repeat it without a limit.
+func (e *execution) checkVisitedCount() error {
+	if e.visitedCount > MaxVisitedElementCount {
+		return errTooManyElements
+	}
+	return nil
+}
+
+// scanKeys is Reader.ScanKeys, whose keys count as visited elements. The deleted ones that it skips count too.
+func (e *execution) scanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
+	if err := e.checkVisitedCount(); err != nil {
+		return 0, err
+	}
+	e.visitedCount += count
+	return e.reader.ScanKeys(cursor, count, func(key, value []byte) {
+		e.visitedCount += len(value) / visitedElementSize
+		visit(key, value)
+	})
+}
+
 func runScan(e *execution, call *Call) error {
 	options, err := parseScanOptions(call.operands, "type")
 	if err != nil {
@@ -138,7 +158,7 @@ func runScan(e *execution, call *Call) error {
 	}
 	page := e.newScanPage(options)
 	var decodeErr error
-	nextCursor, err := e.reader.ScanKeys(options.cursor, options.count, func(key, encoded []byte) {
+	nextCursor, err := e.scanKeys(options.cursor, options.count, func(key, encoded []byte) {
 		if string(encoded) == writeset.ExpiredValue || IsReservedKey(key) || tag != 0 && !scope.contains(key) {
 			return
 		}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"strconv"
 
 	"example.com/cascade/internal/model/commandspec"
@@ -53,7 +54,7 @@ func (e *execution) openStatement(key []byte) (*statementReader, error) {
 func runStatement(e *execution, call *Call) error {
 	const maxPageSize = 4 << 20
 	query, err := parseStatementQuery(call.operands[1:])
-	if err != nil {
+	if err = cmp.Or(err, e.checkVisitedCount()); err != nil {
 		return err
 	}
 	statement, err := e.openStatement(call.operands[0])
@@ -85,7 +86,7 @@ func runStatement(e *execution, call *Call) error {
 			}
 		}
 	}
-	if !isCut && !statement.hasMore() {
+	if e.visitedCount += rowCount + skippedCount + len(rows.Buffer)/visitedElementSize; !isCut && !statement.hasMore() {
 		query.cursor = 0
 	}
 	e.reply.WriteArray(2)

@@ -14,6 +14,8 @@ type Ticket struct {
 	// The payment is the entry Number of the channel to Destination, or else the legs of Group.
 	Destination   int
 	Number, Group uint64
+	// Slot is that of the payer.
+	Slot int
 	// ReplyStart and ReplyEnd delimit the reply in the buffer to which Execute has appended it.
 	ReplyStart, ReplyEnd int
 	// DeferralID, unless 0, is the id of the provisional and the final reply.

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -191,7 +192,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	}
 	hasWrites := len(p.transaction.Pending()) > 0 || precomputation.HasUsedWrites()
 	err := p.transaction.reserveReplies()
-	if spaceErr := p.checkSpace(); hasWrites && isRefusedForSpace(spaceErr, request.call) {
+	if spaceErr := cmp.Or(p.ledgerClockErr, p.checkSpace()); hasWrites && isRefusedForSpace(spaceErr, request.call) {
 		err = diskFullError{spaceErr}
 	} else if hasWrites && group.burst < group.Stream.firstWritableBurst.Load() {
 		err = errFollowsRejection

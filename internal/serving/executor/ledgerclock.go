@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -18,11 +19,17 @@ func (p *pipeline) needsLedgerClock() bool {
 
 // proposeLedgerClock precedes the requests of a step, so that none sees a hold horizon that is older than command.LedgerClockInterval.
 func (p *pipeline) proposeLedgerClock() {
-	if !p.needsLedgerClock() {
+	isBehind := p.ledgerClockErr != nil
+	if p.ledgerClockErr = nil; !p.needsLedgerClock() {
 		return
 	}
 	age := p.now.Sub(p.ledgerClockAt)
-	if age < minLedgerClockInterval || !p.isLedgerClockRequested.Swap(false) && age < command.LedgerClockInterval {
+	if !isBehind && (age < minLedgerClockInterval || !p.isLedgerClockRequested.Swap(false) && age < command.LedgerClockInterval) {
+		return
+	}
+	// The log would wait for space, and every read for this frame.
+	if err := p.checkSpace(); errors.Is(err, ErrNoSpaceForRemovals) {
+		p.ledgerClockAt, p.ledgerClockErr = p.now, err
 		return
 	}
 	if p.sealOpenBatch(); p.overlay == nil {
@@ -44,7 +51,7 @@ func (p *pipeline) proposeLedgerClock() {
 // beginSystemTransaction starts a transaction of the interpreter that no request has caused. The open batch must be empty.
 func (p *pipeline) beginSystemTransaction() {
 	p.transaction.beginWithoutRequest(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay)
-	p.transaction.clock, p.transaction.formatVersion = p.shardTime.RequireExchangeSince(p.epochStartedAt), p.progress.FormatVersion
+	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 }
 
 // proposeInterpretedTransaction proposes the writes since beginSystemTransaction.

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +56,18 @@ func (f *holdFixture) exchangeClocks(offsets ...time.Duration) {
 	f.executor.shardClock.Synchronize(readings, 3)
 }
 
+// restartVoters stops all voters for outage, by which their steady clocks then are behind. The node leads epoch 2.
+func (f *holdFixture) restartVoters(outage time.Duration) {
+	f.Depose()
+	time.Sleep(outage)
+	f.executor.monitor.mutex.Lock()
+	f.executor.monitor.arrivals = arrivalRing{}
+	f.executor.monitor.mutex.Unlock()
+	f.exchangeClocks(-outage, -outage)
+	f.promote(2)
+	time.Sleep(time.Second)
+}
+
 func (f *holdFixture) expectPrefix(request, prefix string) {
 	f.t.Helper()
 	if reply := f.execute(request)[0]; !strings.HasPrefix(reply, prefix) {
@@ -71,17 +84,18 @@ func (f *holdFixture) expectTimeoutAt(key string, deadline time.Time) {
 	f.expectPrefix("HGET "+key+" status", "expired")
 }
 
-// The node has not heard that the steady clocks of the majority, from which the hold has its deadline, are behind its own.
-func TestHoldOutlastsStaleClockOfNewPrimary(t *testing.T) {
+// The hold has its deadline from steady clocks that were stopped for 45 s. The next primary has been cut off, or has other voters, and so its own were not.
+func TestHoldOutlastsJumpOfSteadyClocks(t *testing.T) {
 	for _, version := range []shard.FormatVersion{shard.FormatVersion5, shard.FormatVersion6} {
 		runWithAccount(t, version, func(f *holdFixture) {
+			f.restartVoters(45 * time.Second)
 			f.expectPrefix("HOLD {a}h {a}x 1 TIMEOUT 30000", "[ok")
 			deadline := time.Now().Add(30 * time.Second)
-			f.Follow(2, "other")
+			f.Follow(3, "other")
 			synctest.Wait()
-			f.exchangeClocks(45*time.Second, 45*time.Second)
-			time.Sleep(time.Millisecond)
-			f.promote(3)
+			f.exchangeClocks(0, 0)
+			f.promote(4)
+			f.exchangeClocks(0, 0)
 			time.Sleep(time.Until(deadline) - time.Millisecond)
 			f.expectPrefix("HGET {a}h status", "held")
 		})
@@ -149,5 +163,28 @@ func TestOnlyFrameOfSameEpochBoundsBuildTime(t *testing.T) {
 		if delay := ring.findBuildBound(gtid.GTID{Epoch: 1, Sequence: 7}).Sub(arrivedAt); delay < 0 || delay > arrivalResolution {
 			t.Errorf("the bound is delay=%v after the arrival, expected 0 to %v", delay, arrivalResolution)
 		}
+	})
+}
+
+func TestExhaustedDiskStopsLedgerClock(t *testing.T) {
+	runWithAccount(t, shard.FormatVersion6, func(f *holdFixture) {
+		f.expectPrefix("HOLD {a}old {a}x 1 TIMEOUT 1000", "[ok")
+		var isFull atomic.Bool
+		f.executor.checkSpace = func() error {
+			if isFull.Load() {
+				return ErrNoSpaceForRemovals
+			}
+			return nil
+		}
+		isFull.Store(true)
+		frameCount := f.GetFrameCount()
+		time.Sleep(time.Minute + 100*time.Millisecond)
+		if f.expectPrefix("GET {a}x", "0"); f.GetFrameCount() != frameCount {
+			t.Errorf("frame_count=%d, expected %d on an exhausted disk", f.GetFrameCount(), frameCount)
+		}
+		isFull.Store(false)
+		f.expectPrefix("HOLD {a}new {a}x 1 TIMEOUT 5000", "[ok")
+		f.expectPrefix("HGET {a}old status", "expired")
+		f.expectTimeoutAt("{a}new", time.Now().Add(5*time.Second))
 	})
 }

@@ -34,8 +34,7 @@ type pipeline struct {
 	now       time.Time
 	shardTime shardclock.Interval
 	// epoch is the epoch of the overlay and of all batches, or 0 on a replica.
-	epoch          gtid.Epoch
-	epochStartedAt time.Time
+	epoch gtid.Epoch
 	// proposed is the last sequence that the executor has proposed in epoch.
 	proposed gtid.Sequence
 	// controlFrames is the last run of consecutive control frames in epoch.
@@ -50,6 +49,8 @@ type pipeline struct {
 	recentWrites recentWrites
 	// ledgerClockAt is when this overlay has last tried to advance the ledger's clock, and ledgerClockWrittenAt the time that the stored one stands for. Both start at zero.
 	ledgerClockAt, ledgerClockWrittenAt time.Time
+	// ledgerClockErr is set while an exhausted disk keeps that clock behind. It refuses writes, which would see the old time.
+	ledgerClockErr error
 
 	queue      []*Group
 	deferred   deferredQueue
@@ -150,7 +151,7 @@ func (p *pipeline) receive() {
 	if p.abandonEpoch(); p.epoch != 0 {
 		p.deposition.Store(&Deposition{At: p.now})
 	}
-	p.epoch, p.epochStartedAt, p.recentWrites = progress.LeaderEpoch, p.now, recentWrites{startedAt: p.now}
+	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
 }
 
 // release completes the sealed batches that progress, which is of their epoch,

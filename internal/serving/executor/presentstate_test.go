@@ -91,3 +91,26 @@ func TestForkAbortsWatches(t *testing.T) {
 		}
 	})
 }
+
+func TestCaptureAndReleasePassLargeWriteOfOtherSlot(t *testing.T) {
+	runWithAccount(t, shard.FormatVersion6, func(f *holdFixture) {
+		f.expectPrefix("ACCOUNT.OPEN {a}y CURRENCY EUR", "[ok")
+		f.expectPrefix("HOLD {a}h1 {a}x 1 TIMEOUT 60000", "[ok")
+		f.expectPrefix("HOLD {a}h2 {a}x 1 TIMEOUT 60000", "[ok")
+		f.SetBehavior(executortest.Behavior{})
+		large := f.newClient().submit("SET {b}large " + strings.Repeat("x", minStagedSize))
+		f.commitParts(1)
+		for _, request := range []string{"CAPTURE {a}c {a}h1 {a}y 1", "RELEASE {a}h2"} {
+			if replies := f.execute(request); len(replies) != 1 || !strings.HasPrefix(replies[0], "[ok") {
+				t.Errorf("request=%q has replies=%q, expected ok before the large write", request, replies)
+			}
+		}
+		sameSlot := f.newClient().submit("RELEASE {b}h")
+		f.Commit()
+		f.Confirm()
+		sameSlot.expectNoReply()
+		large.expectNoReply()
+		f.finishStaging()
+		large.expectReplies("OK")
+	})
+}

@@ -103,7 +103,7 @@ func TestNoTimeoutRefundsAndEachPaymentAppliesOnce(t *testing.T) {
 func TestDeclineWaitsForItsRefund(t *testing.T) {
 	c := newCluster(t)
 	c.shards[0].isStalled = true
-	c.expect("TRANSFER {0}paid {0}a {1}a 10", "*3 ok @0 @1")
+	c.expect("TRANSFER {0}paid {0}a {1}a 10", "*2 pending @0")
 	c.expect("TRANSFER {0}rejected {0}a {1}unknown 20", "*2 pending @0")
 	c.expect("GET {0}a", "70")
 	c.shards[0].isStalled = false

@@ -262,7 +262,7 @@ func TestLateReceiptsCount(t *testing.T) {
 func TestReportShowsChannelThatDoesNotSettle(t *testing.T) {
 	c := newCluster(t)
 	c.shards[0].isStalled = true
-	c.expect("TRANSFER {0}p {0}a {1}a 1", "*3 ok @0 @1")
+	c.expect("TRANSFER {0}p {0}a {1}a 1", "*2 pending @0")
 	c.run(6 * time.Second)
 	if report := c.shards[0].dispatcher.GetReport(); len(report.Channels) != 1 || report.Channels[0].UnsettledCount != 1 || report.Channels[0].SettlementDelayMs != 6000 {
 		t.Errorf("report=%+v, expected one entry that has waited for 6 s", report)

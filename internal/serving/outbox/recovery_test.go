@@ -436,7 +436,8 @@ func TestLateSettlementDoesNotAdvanceAgreementTime(t *testing.T) {
 			c := newCluster(t)
 			forceFailover := c.saveShard(1)
 			c.shards[0].isStalled = true
-			c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
+			c.expect("TRANSFER {0}lost {0}a {1}a 10", "*2 pending @0")
+			c.expect("GET {1}a", "110")
 			forceFailover()
 			lostAt := c.now
 			var delayed []channel.Delivery

@@ -22,7 +22,7 @@ const (
 	// An empty delivery compares the ends of a channel that is stopped, or idle.
 	stoppedProbeInterval = 500 * time.Millisecond
 	idleProbeInterval    = 10 * time.Second
-	// settlementDelay lets one transaction settle many credits. No client waits for those.
+	// settlementDelay lets one transaction settle many credits, unless a client waits for one.
 	settlementDelay = 50 * time.Millisecond
 )
 
@@ -312,6 +312,7 @@ func (s *sender) settle() {
 	s.isSettling, s.unsettled = true, nil
 	s.dispatcher.execute(command.NewSettlementCall(receipt.Receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
 		if s.isSettling = false; result == nil {
+			s.endWaitsUpTo(receipt.Applied.Number) // A former primary will never store their outcomes.
 			s.retrySettlement(receipt, s.dispatcher.now+settlementDelay)
 			return
 		}

@@ -152,7 +152,18 @@ func (s *sender) resolveWaits() {
 	copy(s.waits, remaining)
 }
 
-// resolveWait reports whether w is over. A credit is final once the destination has committed it, and a rejection once the source has refunded it.
+// endWaitsUpTo leaves the tickets up to number undecided, so that their clients ask again.
+func (s *sender) endWaitsUpTo(number uint64) {
+	count := s.countWaitsUpTo(number)
+	for _, w := range s.waits[:count] {
+		if !w.isOver() {
+			w.end()
+		}
+	}
+	s.waits = slices.Delete(s.waits, 0, count)
+}
+
+// resolveWait reports whether w is over. An outcome is told only once the source has stored it, because reads, retries and conditions find it there.
 func (s *sender) resolveWait(w wait) bool {
 	if w.isOver() {
 		return true
@@ -161,12 +172,17 @@ func (s *sender) resolveWait(w wait) bool {
 	if number <= s.verified.Settled || number > s.verifiedNumber {
 		return false
 	}
-	reason := s.verified.Rejected.FindReason(number)
-	if reason == channel.ReasonMoved || reason != 0 && number > s.head.Settled.Number {
+	if number > s.head.Settled.Number {
+		s.settleAt = min(s.settleAt, s.dispatcher.now)
 		return false
 	}
-	if s.verified.IsBlocked(number) || reason != 0 && number <= s.head.LastBlocked {
-		return false // Its amount may be blocked, which only a retry can tell.
+	reason := s.verified.Rejected.FindReason(number)
+	if reason == channel.ReasonMoved || s.verified.IsBlocked(number) || reason != 0 && number <= s.head.LastBlocked {
+		return false // It has another entry now, or its amount may be blocked, which only a retry can tell.
+	}
+	if reason == 0 && s.dispatcher.cededSlots.Contains(w.ticket.Slot) {
+		w.end() // The payer's new owner may not have stored the outcome yet.
+		return true
 	}
 	w.decide(command.Outcome{Reason: reason, CreditToken: gtid.Token{Shard: s.id.Destination, GTID: s.verified.CreditedAt}})
 	return true

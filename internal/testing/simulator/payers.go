@@ -71,6 +71,8 @@ type payment struct {
 	legs     []*leg
 	replies  []reply
 	sentAt   time.Duration
+	// earlyReplies have reported it as paid while its stored status was pending.
+	earlyReplies []reply
 }
 
 // leg is one TRANSFER, or the CAPTURE of hold.
@@ -189,7 +191,21 @@ func (p *payers) formatPaymentID() string {
 }
 
 func (p *payers) sendPayment(sent *payment, maxAttemptCount int) {
-	p.sendWithRetries(sent.legs[0].key, sent.text, maxAttemptCount, func(r reply) { sent.replies = append(sent.replies, r) })
+	p.sendWithRetries(sent.legs[0].key, sent.text, maxAttemptCount, func(r reply) {
+		sent.replies = append(sent.replies, r)
+		p.recordPendingStatus(sent, r)
+	})
+}
+
+// recordPendingStatus reads the status of a payment that r reports as paid, from the committed state of its payer's shard.
+func (p *payers) recordPendingStatus(sent *payment, r reply) {
+	if len(p.splits) > 0 || !hasReply([]reply{r}, "[ok", "[duplicate") {
+		return
+	}
+	s := p.shards[p.slots.GetKeyOwner(sent.legs[0].key)]
+	if slices.Contains(readWords(s.findDatabase(s.checker.getLastCommitted()), "HGET %s status", sent.legs[0].key), "pending") {
+		sent.earlyReplies = append(sent.earlyReplies, r)
+	}
 }
 
 // sendWithRetries sends text to the owner of key until a final reply arrives. It passes every reply to record.

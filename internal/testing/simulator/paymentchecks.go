@@ -33,6 +33,7 @@ func (c *cluster) checkPayments() {
 		return
 	}
 	c.waitForSettlement()
+	c.waitForOldVoters()
 	settledAt := c.now
 	for _, p := range c.payers.payments {
 		c.schedule(c.drawDuration(0, 100*time.Millisecond), func() { c.payers.sendPayment(p, math.MaxInt) })
@@ -68,6 +69,19 @@ func (c *cluster) waitForWrites() bool {
 	})
 }
 
+// waitForOldVoters waits until no node leads a history that a forced failover has replaced. The operator has confirmed that those are stopped.
+func (c *cluster) waitForOldVoters() {
+	hasOldPrimary := func(s *simulation) bool {
+		return slices.ContainsFunc(s.nodes, func(n *node) bool {
+			p := n.getRunningProcess()
+			return p != nil && p.progress.LeaderEpoch != 0 && s.checker.findBranch(p.progress.LeaderEpoch) != s.checker.branch
+		})
+	}
+	if !c.runUntil(settlementTimeout, func() bool { return !slices.ContainsFunc(c.shards, hasOldPrimary) }) {
+		c.failf("settlement", "a replaced history still has a primary after timeout=%s", settlementTimeout)
+	}
+}
+
 func (c *cluster) waitForSettlement() {
 	for deadline := c.now + settlementTimeout; ; c.runFor(time.Second) {
 		l := c.readLedger()
@@ -100,6 +114,9 @@ func (l *ledger) checkHistory(repairedAt time.Duration) {
 			if !isAffected || r.sentAt >= repairedAt {
 				l.checkReply(p, r)
 			}
+		}
+		if !isAffected {
+			l.checkStaysPaid(p)
 		}
 	}
 	l.checkFrameTimes()
@@ -186,6 +203,19 @@ func (l *ledger) isRejected(p *payment, rejected *leg, debit, refund transaction
 				l.isOwner(r.transaction, rejected.to.key) && couldRefuse(r.transaction)
 		})
 	})
+}
+
+// checkStaysPaid checks that neither a read nor an attempt finds p pending after a node has reported it as paid.
+func (l *ledger) checkStaysPaid(p *payment) {
+	for _, r := range p.earlyReplies {
+		l.failf("reply", "request=%q got reply=%q at time=%s, while its stored status was pending", p.text, r.text, r.answeredAt)
+	}
+	index := slices.IndexFunc(p.replies, func(r reply) bool { return hasReply([]reply{r}, "[ok", "[duplicate") })
+	for _, r := range p.replies {
+		if index >= 0 && r.sentAt > p.replies[index].answeredAt && strings.HasPrefix(r.text, "[pending") {
+			l.failf("reply", "request=%q got reply=%q at time=%s, after reply=%q at time=%s", p.text, r.text, r.answeredAt, p.replies[index].text, p.replies[index].answeredAt)
+		}
+	}
 }
 
 // checkReply checks that a reply was true when it was sent, and has stayed true.
