@@ -23,14 +23,15 @@ import (
 )
 
 type inspectFlags struct {
-	directory   string
-	shardID     int
-	sources     []string
-	first, last uint64
-	tailCount   uint64
-	key         string
-	isSummary   bool
-	isJSON      bool
+	directory    string
+	shardID      int
+	sources      []string
+	first, last  uint64
+	tailCount    uint64
+	key          string
+	skipsRemoved bool
+	isSummary    bool
+	isJSON       bool
 }
 
 func newInspectCommand() *cobra.Command {
@@ -70,6 +71,7 @@ incomplete.`,
 	flags := command.Flags()
 	flags.StringVar(&f.directory, "dir", "", "`directory` with the cluster file that locates NODE")
 	flags.IntVar(&f.shardID, "shard", 0, "merge the discarded and errant transactions of all nodes of this `shard`")
+	flags.BoolVar(&f.skipsRemoved, "skip-removed", false, "with --shard, succeed without the old voters that were removed after a forced failover")
 	flags.StringSliceVar(&f.sources, "source", nil, "print only these `sources`: log, discarded, errant, undecided")
 	flags.Uint64Var(&f.first, "first", 0, "first `sequence` to print")
 	flags.Uint64Var(&f.last, "last", 0, "last `sequence` to print")
@@ -133,6 +135,9 @@ func (f *inspectFlags) printExcluded(ctx context.Context, output io.Writer) erro
 	status, err := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}).GetShardStatus(ctx, f.shardID)
 	if err != nil {
 		return err
+	}
+	if f.skipsRemoved {
+		status.RemovedOldVoters = nil
 	}
 	nodes := nodeapi.NewClient(access.HTTPClient(), access.URL)
 	return inspect.VisitExcluded(ctx, nodes, status, f.buildFilter(), func(transaction inspect.Transaction) error { return f.printLine(output, transaction) })

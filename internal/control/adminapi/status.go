@@ -92,6 +92,8 @@ type ShardStatus struct {
 	Backup *BackupStatus `json:"backup,omitempty"`
 	// Replacements is empty in a cluster without spare nodes.
 	Replacements []ReplacementStatus `json:"replacements,omitempty"`
+	// RemovedOldVoters lists the removed voters that may hold the only copy of what a forced failover lost.
+	RemovedOldVoters []string `json:"removed_old_voters,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }

@@ -24,9 +24,11 @@ const adoptTimeout = 10 * time.Second
 const storedRecordDetail = "the shard has its new record"
 
 // observeConfiguredNodes polls the nodes of the cluster file that shards lack, and adds them where the store is an old copy.
+// It also gives shards the store's operations.
 func (c *controller) observeConfiguredNodes(ctx context.Context, current phase, shards ...planner.Shard) []planner.Shard {
-	unlisted := make(fleet)
-	for _, shard := range shards {
+	unlisted, operations := make(fleet), c.operations.listAll()
+	for index, shard := range shards {
+		shards[index].Operations = operations
 		if shard.Exists() {
 			unlisted[shard.ID] = c.fleet.selectUnlistedNodes(shard)
 		}
@@ -67,6 +69,9 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	}
 	if shard.IsStoreCurrent() {
 		step.StoreID = shard.Record.StoreID
+	}
+	if err := shard.CheckNoRunningRecovery(); err != nil && !request.DryRun {
+		return err
 	}
 	_, err := c.buildRecovery(ctx, request, step, shard.RestoreFenceEvidence(""))
 	return cmp.Or(shard.CheckNoHiddenPrimary(), err)
@@ -205,11 +210,13 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	return storedRecordDetail, nil
 }
 
-// checkNotRepeated refuses a recovery that may come from a restored copy of the store.
+// checkNotRepeated refuses a recovery that may come from a restored copy of the store, or that another one has preceded.
 func (t *task) checkNotRepeated(shard planner.Shard, storeID string) error {
 	switch hadRecord := t.step.StoreID != ""; {
 	case hadRecord && !shard.IsStoreCurrent(), shard.HasFollowerOf(storeID):
 		return errors.New("the store is an old copy, so this operation may already have ended; run `cascade recover-store`")
+	case shard.IsStoreCurrent() && shard.Record.StoreID != t.step.StoreID:
+		return fmt.Errorf("%w: an overlapping recovery; repeat the command only if `cascade status` shows no primary", planner.ErrSuperseded)
 	case !hadRecord && t.request.AcceptDataLoss && t.startedAt.Before(t.createdAt):
 		// Without a record, no node sees a cancellation. A restore of the embedded store restarts every controller.
 		return fmt.Errorf("controller=%s started after this operation, and cannot tell whether the store is an old copy; repeat the command", t.self.ID)

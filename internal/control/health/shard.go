@@ -30,6 +30,7 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 		Rule: view.Record.Rule, Writable: view.IsWritable(), Paused: view.Layout.Paused, FormatVersion: view.GetFormatVersion(),
 		Unknown: view.IsStateUnknown(), Backup: describeBackup(view, o.Time), PrimaryRegion: view.Layout.GetPrimaryRegion(),
 	}
+	status.RemovedOldVoters = view.Layout.ListRemovedOldVoters()
 	if _, delay := planner.PlanFormat(stored, o.Controllers, o.IsFormatHeld); delay != nil && stored.Exists() {
 		status.FormatDetail = delay.Error()
 	}

@@ -80,3 +80,42 @@ func TestRefusalNamesForkThatChildLacks(t *testing.T) {
 		t.Errorf("PlanRecovery() = %v; expected ErrConsentRequired that names the fork, and no failover", err)
 	}
 }
+
+func newRecoveryOperation(startTime int64, state adminapi.State, acceptsDataLoss bool) adminapi.Operation {
+	return adminapi.Operation{Request: adminapi.Request{ID: "first", Kind: adminapi.KindRecoverStore, AcceptDataLoss: acceptsDataLoss}, State: state, StartedAt: time.Unix(0, startTime)}
+}
+
+func TestRepeatedRecoveryTrustsFenceOfOneThatEndedInThisStore(t *testing.T) {
+	fenced := setCondition(fenceNodes(loseStore(newShardWithOldStore())), Down, "east-reader0")
+	for id := range fenced.Health {
+		fenced = changeHealth(fenced, id, func(health *Health) {
+			health.Status.FenceEvidence = shard.NewFenceEvidence(health.Status.FenceEvidence.Before, "aa-10")
+			health.Status.FenceEvidence = shard.NewFenceEvidence(health.Status.Status, "aa-20")
+		})
+	}
+	for name, testCase := range map[string]struct {
+		first        adminapi.Operation
+		needsConsent bool
+	}{
+		"canceled":         {newRecoveryOperation(0x10, adminapi.StateCanceled, false), false},
+		"running":          {newRecoveryOperation(0x10, adminapi.StateRunning, false), true},
+		"with consent":     {newRecoveryOperation(0x10, adminapi.StateCanceled, true), true},
+		"of another store": {newRecoveryOperation(0x11, adminapi.StateCanceled, false), true},
+	} {
+		fenced.Operations = []adminapi.Operation{testCase.first}
+		if _, err := PlanRecovery(adminapi.Request{}, fenced.RestoreFenceEvidence("aa-20"), nil); errors.Is(err, ErrConsentRequired) != testCase.needsConsent {
+			t.Errorf("%s: PlanRecovery() = %v; expected needs_consent=%t", name, err, testCase.needsConsent)
+		}
+	}
+}
+
+func TestRecoveryWaitsForOneThatHasStoredItsRecord(t *testing.T) {
+	shardView := startRecovery(t, setCondition(newShard(0), Down, voterIDs...))
+	shardView.Record.StoreID = "aa-10"
+	for state, isRefused := range map[adminapi.State]bool{adminapi.StateRunning: true, adminapi.StateCanceled: false} {
+		shardView.Operations = []adminapi.Operation{newRecoveryOperation(0x10, state, true)}
+		if err := shardView.CheckNoRunningRecovery(); (err != nil) != isRefused {
+			t.Errorf("beside an operation with state=%s, CheckNoRunningRecovery() = %v; expected is_refused=%t", state, err, isRefused)
+		}
+	}
+}

@@ -93,6 +93,8 @@ func (s Shard) describeOutageWithRemedy() string {
 			"; before you change anything, send a write, or ask another controller with `cascade status --controller ADDRESS`"
 	case s.Layout.Paused:
 		cause += fmt.Sprintf("; run `cascade resume %d`", s.ID)
+	case s.Record.Rule != s.Layout.Rule && !s.hasVotersForRule():
+		cause += fmt.Sprintf("; the voters cannot meet rule=%s, so run `cascade set-rule %d %s`", s.Layout.Rule, s.ID, s.Record.Rule)
 	case len(uncountedIDs) > 0 && len(s.listUnreachableVoters()) == 0:
 		cause = fmt.Sprintf("%s run, but do not count as the earlier voters: %s; if this lasts, their data directories are copies, empty or old: "+
 			"put the originals back, or see %s", strings.Join(uncountedIDs, ", "), cause, preview)

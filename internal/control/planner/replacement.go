@@ -92,7 +92,7 @@ func (v SpareView) describeSuspension(s Shard) string {
 func (v SpareView) needsSpare(s Shard, node topology.NodeSpec) bool {
 	_, isSpare := s.Layout.Replacements[node.ID]
 	_, isBeingReplaced := s.findReplacementOf(node.ID)
-	return v.isOverdue(s, node.ID) && !node.Drained && !isSpare && !isBeingReplaced
+	return v.isOverdue(s, node.ID) && !node.Drained && !isSpare && !isBeingReplaced && !s.Layout.IsOldVoter(node.ID)
 }
 
 // findReplacementOf returns the spare node that is taking over from oldID.
@@ -202,6 +202,8 @@ func (v SpareView) advanceReplacement(s Shard, id string) (ReplacementChange, bo
 	case !hasOld && isSpareCurrent:
 		return step.end(adminapi.EventNodeReplaced, "an operator removed "+replacement.OldID)
 	case !hasOld:
+	case s.Layout.IsOldVoter(old.ID):
+		return step.withdrawSpare(old.ID + " has missed a forced failover, and may hold the writes that it lost")
 	case phase == topology.ReplacementRetiring && !old.Drained:
 		return step.enterPhase(topology.ReplacementCopying, "") // An operator undrained it.
 	case phase == topology.ReplacementRetiring && isSpareCurrent:
@@ -301,7 +303,10 @@ func (v SpareView) DescribeReplacements(s Shard) (statuses []adminapi.Replacemen
 		}
 		status := adminapi.ReplacementStatus{Node: node.ID, State: adminapi.ReplacementScheduled}
 		status.Detail = fmt.Sprintf("starts in %v", max(0, since.Add(v.ReplaceAfter).Sub(v.Now)).Round(time.Second))
-		if _, found := ChooseSpare(v.ListFreeSpares(), node, s.Layout); !found {
+		if s.Layout.IsOldVoter(node.ID) {
+			status.State = adminapi.ReplacementBlocked
+			status.Detail = "it may hold the writes that a forced failover lost; start it, or give those up with `cascade replace-node`"
+		} else if _, found := ChooseSpare(v.ListFreeSpares(), node, s.Layout); !found {
 			status.State, status.Detail = adminapi.ReplacementBlocked, fmt.Sprintf("zone=%s has no free spare node on a host without this shard", node.Zone)
 		} else if suspension != "" {
 			status.State, status.Detail = adminapi.ReplacementBlocked, suspension

@@ -31,7 +31,7 @@ func checkAvailability(before, after Shard) error {
 	if !before.IsWritable() && after.Layout.Rule != before.Layout.Rule {
 		// Without commits every voter lags, and the ack set cannot follow the voters' health.
 		voters := before.selectNodes(func(node topology.NodeSpec) bool { return belongsInAckSet(node) && before.hasUsableLog(node.ID) })
-		if after.canMeetRule(voters) || !before.IsStateUnknown() && !before.canMeetRule(voters) && after.canRecover() {
+		if after.canMeetRule(voters) || !before.IsStateUnknown() && !before.canMeetRule(voters) && after.hasVotersForRule() && after.canRecover() {
 			return nil
 		}
 	}
@@ -43,9 +43,16 @@ func checkAvailability(before, after Shard) error {
 	for _, voter := range remaining {
 		locations = append(locations, fmt.Sprintf("%s(%s/%s)", voter.ID, voter.Region, voter.Zone))
 	}
-	return fmt.Errorf("writes would stop: the working voters=%v cannot meet rule=%s with min_ack_set_size=%d and a promotable primary",
+	err := fmt.Errorf("writes would stop: the working voters=%v cannot meet rule=%s with min_ack_set_size=%d and a promotable primary",
 		locations, after.Layout.Rule, after.MinAckSetSize)
+	if !before.IsWritable() && after.Layout.Rule != before.Layout.Rule {
+		return fmt.Errorf("%w; start the missing voters, or if they are lost, see `cascade force-failover --rule`", err)
+	}
+	return err
 }
+
+// hasVotersForRule reports whether the layout's voters could meet its rule if all of them worked. They elect no primary otherwise.
+func (s Shard) hasVotersForRule() bool { return s.canMeetRule(s.selectNodes(belongsInAckSet)) }
 
 // canRecover reports whether a forced failover would find voters for the layout's rule.
 func (s Shard) canRecover() bool {

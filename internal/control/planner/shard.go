@@ -25,6 +25,8 @@ type Shard struct {
 	Unlisted map[string]Health
 	// AcceptedRecovery is the latest report of the recovery in progress, if any. It holds evidence that a restart or a fence erases from Health.
 	AcceptedRecovery adminapi.Recovery
+	// Operations has, for a recovery, those of the store. It must not be changed.
+	Operations []adminapi.Operation
 	// UnreachableSpares is the result of SpareView.ListUnreachableSpares. It must not be changed.
 	UnreachableSpares []topology.NodeSpec
 	// HasStandbyStores is true if the cluster has several controller groups, each of which can force a failover.

@@ -162,11 +162,14 @@ func (s Shard) listKnownNodes() map[string]topology.NodeSpec {
 	return known
 }
 
-// recordFormerVoters adds to after.FormerVoters the voters of before that after demotes or removes.
+// recordFormerVoters adds to after.FormerVoters the voters of before that after demotes or removes, and updates after.RemovedOldVoters.
 func recordFormerVoters(before, after topology.Layout) {
 	for id, node := range before.Nodes {
 		if isVoter(node) && !isVoter(after.Nodes[id]) {
 			after.FormerVoters[id] = node
+		}
+		if _, isMember := after.Nodes[id]; !isMember && before.IsOldVoter(id) {
+			after.RemovedOldVoters[id] = true
 		}
 	}
 }

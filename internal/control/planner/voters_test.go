@@ -119,3 +119,32 @@ func TestLosslessRecoveryNeedsMembershipOfLatestLog(t *testing.T) {
 		t.Errorf("report=%+v; expected the unreachable nodes as missing_voters", report)
 	}
 }
+
+func TestOldVoterIsNotReplacedAutomaticallyAndStaysKnownAfterRemoval(t *testing.T) {
+	shardView := loseNodes(newShard(0), "v5")
+	shardView.Layout = shardView.Layout.Clone()
+	shardView.Layout.MarkUnfenced(shardView.Layout.Nodes["v5"])
+	view := advanceTime(newSpareView([]Shard{shardView}, 1, "c"), time.Minute)
+	if changes, statuses := view.PlanReplacements(), view.DescribeReplacements(view.Shards[0]); len(changes) > 0 || statuses[0].State != adminapi.ReplacementBlocked {
+		t.Errorf("change_count=%d and statuses=%+v; expected a blocked replacement", len(changes), statuses)
+	}
+	layout := mustExecute(t, shardView, adminapi.Request{Kind: adminapi.KindRemoveNode, Nodes: []string{"v5"}}).Layout
+	if delete(layout.Unfenced, "v5"); !slices.Equal(layout.ListRemovedOldVoters(), []string{"v5"}) {
+		t.Errorf("removed_old_voters=%v after the fence of v5; expected [v5]", layout.ListRemovedOldVoters())
+	}
+}
+
+func TestRuleThatVotersCannotMeetIsRefusedInOutage(t *testing.T) {
+	shardView := setCondition(newShard(0), Down, voterIDs[:4]...)
+	for id := range shardView.Health {
+		shardView = changeHealth(shardView, id, func(health *Health) {
+			health.IsStopped, health.Status.State, health.Status.Parent = !health.Reachable, shard.StateConnecting, ""
+		})
+	}
+	if _, err := execute(shardView, adminapi.Request{Kind: adminapi.KindSetRule, Shard: new(0), Rule: durability.CrossRegion}); err == nil {
+		t.Error("rule=cross_region was accepted with all voters in one region")
+	}
+	if shardView.Layout.Rule = durability.CrossRegion; !strings.Contains(ListWarnings(shardView)[0], "`cascade set-rule 0 majority`") {
+		t.Errorf("warnings=%q under the stored rule; expected that the first names the remedy", ListWarnings(shardView))
+	}
+}

@@ -75,7 +75,7 @@ type Options struct {
 	ClusterID string
 	Shard     int
 	NodeID    string
-	// MachineID defaults to the contents of /etc/machine-id on FS.
+	// MachineID, unless empty, replaces the machine's own IDs on FS.
 	MachineID string
 	// StoppedMachineIDs is an operator's statement that those machines no longer run the node. It clears an equal MovedFrom (D12).
 	StoppedMachineIDs string
@@ -150,9 +150,9 @@ func (d *Directory) SaveState(state shard.DurableState) error {
 func (d *Directory) load(options Options) error {
 	expected := Identity{ClusterID: options.ClusterID, Shard: options.Shard, NodeID: options.NodeID, MachineID: options.MachineID}
 	if expected.MachineID == "" {
-		expected.MachineID = readMachineID(d.FS)
+		expected.MachineID, expected.HardwareID = readMachineIDs(d.FS)
 	}
-	d.MachineID = expected.MachineID
+	d.MachineID = expected.MachineID + expected.HardwareID
 	stored, err := d.readIdentity()
 	// If no copy is readable, the whole disk may be failing for now, which is no reason to move data.
 	if err != nil && !isMissingOrCorrupt(err) || errors.Is(err, syscall.EIO) {
@@ -171,7 +171,7 @@ func (d *Directory) load(options Options) error {
 	if err := d.loadRecord(); err != nil || isOriginal && recorded == expected && stored.isRedundant {
 		return err
 	}
-	switch {
+	switch formerMachineID, hasMoved := recorded.findFormerMachine(expected); {
 	case !isOriginal || recorded.NodeID != expected.NodeID:
 		d.logger.Warn("data directory is a copy or belongs to another node; taking a new incarnation",
 			"data_directory", d.Path, "is_copy", !isOriginal, "recorded_node", recorded.NodeID)
@@ -180,8 +180,8 @@ func (d *Directory) load(options Options) error {
 		if err := d.saveRecord(record); err != nil {
 			return err
 		}
-	case recorded.MachineID != expected.MachineID:
-		if err := d.recordMove(recorded.MachineID); err != nil {
+	case hasMoved:
+		if err := d.recordMove(formerMachineID); err != nil {
 			return err
 		}
 	}

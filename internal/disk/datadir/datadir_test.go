@@ -114,6 +114,37 @@ func TestOpenChecksIdentity(t *testing.T) {
 	}
 }
 
+func TestCloneIsToldFromRestart(t *testing.T) {
+	type machine struct{ machineID, firmwareID, bootID string }
+	for name, testCase := range map[string]struct {
+		first, second     machine
+		expectedMovedFrom string
+	}{
+		"reboot":                           {machine{"m", "f", "b1"}, machine{"m", "f", "b2"}, ""},
+		"reboot without a firmware ID":     {machine{"m", "", "b1"}, machine{"m", "", "b2"}, ""},
+		"clone with the machine ID":        {machine{"m", "f1", "b1"}, machine{"m", "f2", "b2"}, "f1"},
+		"upgrade":                          {machine{"m", "", "b1"}, machine{"m", "f", "b1"}, ""},
+		"container on the same hardware":   {machine{"", "f", "b1"}, machine{"", "f", "b2"}, ""},
+		"container within one boot":        {machine{"", "", "b1"}, machine{"", "", "b1"}, ""},
+		"container on an unknown hardware": {machine{"", "", "b1"}, machine{"", "", "b2"}, "b1"},
+	} {
+		options := newOptions(vfs.NewMem())
+		options.MachineID = ""
+		startOn := func(m machine) shard.DurableState {
+			for path, id := range map[string]string{machineIDPath: m.machineID, firmwareIDPath: m.firmwareID, bootIDPath: m.bootID} {
+				requireNoError(t, fsutil.CreateDirectory(options.FS, filepath.Dir(path)))
+				requireNoError(t, fsutil.WriteFile(options.FS, path, []byte(id+"\n")))
+			}
+			directory := openDirectory(t, options)
+			defer directory.Close()
+			return directory.State()
+		}
+		if startOn(testCase.first); startOn(testCase.second).MovedFrom != testCase.expectedMovedFrom {
+			t.Errorf("%s: moved_from=%q; expected %q", name, startOn(testCase.second).MovedFrom, testCase.expectedMovedFrom)
+		}
+	}
+}
+
 func TestOpenRefusesLockedDirectory(t *testing.T) {
 	options := newOptions(vfs.NewMem())
 	openDirectory(t, options)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,7 +13,11 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-const machineIDPath = "/etc/machine-id"
+const (
+	machineIDPath  = "/etc/machine-id"
+	firmwareIDPath = "/sys/class/dmi/id/product_uuid"
+	bootIDPath     = "/proc/sys/kernel/random/boot_id"
+)
 
 // Identity names the owner of a data directory.
 type Identity struct {
@@ -20,6 +25,16 @@ type Identity struct {
 	Shard     int    `json:"shard"`
 	NodeID    string `json:"node_id"`
 	MachineID string `json:"machine_id"`
+	// HardwareID tells machines with one MachineID apart. It is empty if unknown. Releases up to 0.5.0 drop it.
+	HardwareID string `json:"hardware_id,omitempty"`
+}
+
+// findFormerMachine returns the ID of the machine that has recorded i, if that is not the machine of present (D12).
+func (i Identity) findFormerMachine(present Identity) (machineID string, hasMoved bool) {
+	if i.MachineID != present.MachineID {
+		return i.MachineID, true
+	}
+	return i.HardwareID, i.HardwareID != present.HardwareID && i.HardwareID != "" && present.HardwareID != ""
 }
 
 type identityRecord struct {
@@ -88,9 +103,23 @@ func (l Layout) writeIdentity(identity Identity) error {
 	})
 }
 
-// readMachineID returns "" on a system without a machine id. The host name is
-// no substitute: a container gets a new one at every start.
-func readMachineID(fileSystem vfs.FS) string {
-	contents, _ := fsutil.ReadFile(fileSystem, machineIDPath)
+// readMachineIDs returns the fields of an Identity. A clone keeps the machine ID, but gets another UUID from its firmware.
+// Without either, only the boot ID shows that the machine is the same. The host name would not: a container gets a new one at every start.
+func readMachineIDs(fileSystem vfs.FS) (machineID, hardwareID string) {
+	machineID, hardwareID = readID(fileSystem, machineIDPath), readID(fileSystem, firmwareIDPath)
+	if machineID == "" && hardwareID == "" {
+		hardwareID = readID(fileSystem, bootIDPath)
+	}
+	return machineID, hardwareID
+}
+
+// readID returns "" if path is not readable. The kernel's files have no true size, which fsutil.ReadFile needs.
+func readID(fileSystem vfs.FS, path string) string {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	contents, _ := io.ReadAll(file)
 	return string(bytes.TrimSpace(contents))
 }

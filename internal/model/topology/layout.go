@@ -76,6 +76,8 @@ type Layout struct {
 	Unfenced map[string]NodeSpec `json:"unfenced,omitempty"`
 	// FormerVoters holds the demoted and removed voters until a working primary and its ack set have read that change (S5).
 	FormerVoters map[string]NodeSpec `json:"former_voters,omitempty"`
+	// RemovedOldVoters holds the voters that were removed while they may have had the only copy of what a forced failover lost.
+	RemovedOldVoters map[string]bool `json:"removed_old_voters,omitempty"`
 	// MinIssueTimes maps each ID that has ever been removed to the Unix time before which
 	// its certificates are revoked. That is AllRevoked until the ID's new node has answered.
 	MinIssueTimes map[string]int64 `json:"min_issue_times,omitempty"`
@@ -119,6 +121,7 @@ func (l Layout) Clone() Layout {
 	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
 	l.Unfenced, l.MinIssueTimes, l.AdmittedKeys = cloneMap(l.Unfenced), cloneMap(l.MinIssueTimes), cloneMap(l.AdmittedKeys)
 	l.Replacements, l.Withdrawn, l.FormerVoters = cloneMap(l.Replacements), cloneMap(l.Withdrawn), cloneMap(l.FormerVoters)
+	l.RemovedOldVoters = cloneMap(l.RemovedOldVoters)
 	return l
 }
 
@@ -132,10 +135,11 @@ func cloneMap[V any](source map[string]V) map[string]V {
 func (l Layout) Equal(other Layout) bool {
 	return l.HasSameIntent(other) && l.Successor == other.Successor && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
 		maps.Equal(l.MinIssueTimes, other.MinIssueTimes) && maps.EqualFunc(l.AdmittedKeys, other.AdmittedKeys, slices.Equal) &&
-		maps.Equal(l.Replacements, other.Replacements) && maps.Equal(l.Withdrawn, other.Withdrawn) && maps.Equal(l.FormerVoters, other.FormerVoters)
+		maps.Equal(l.Replacements, other.Replacements) && maps.Equal(l.Withdrawn, other.Withdrawn) && maps.Equal(l.FormerVoters, other.FormerVoters) &&
+		maps.Equal(l.RemovedOldVoters, other.RemovedOldVoters)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents, Successor, Unfenced, FormerVoters, the certificates and the replacements,
+// HasSameIntent reports whether both layouts are equal apart from Parents, Successor, Unfenced, the former voters, the certificates and the replacements,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.PrimaryRegion == other.PrimaryRegion && l.Paused == other.Paused &&
@@ -147,6 +151,7 @@ func (l Layout) HasSameIntent(other Layout) bool {
 func (l Layout) AddNode(node NodeSpec) {
 	l.Nodes[node.ID] = node
 	delete(l.Withdrawn, node.ID)
+	delete(l.RemovedOldVoters, node.ID)
 	if _, isUnfenced := l.Unfenced[node.ID]; !isUnfenced && l.RecoveryEpoch != 0 {
 		l.Unfenced[node.ID] = NodeSpec{ID: node.ID}
 	}
@@ -167,6 +172,21 @@ func (l Layout) MarkUnfenced(node NodeSpec) {
 
 // HasMissedRecovery reports whether node id is unfenced because a recovery could not reach it.
 func (l Layout) HasMissedRecovery(id string) bool { return l.Unfenced[id].Role != "" }
+
+// IsOldVoter reports whether node id was a voter that a recovery could not reach, and has not returned since.
+func (l Layout) IsOldVoter(id string) bool { return l.Unfenced[id].Role == shard.RoleVoter }
+
+// ListRemovedOldVoters returns RemovedOldVoters in ascending order, with those that releases up to 0.5.0 have removed and not fenced.
+func (l Layout) ListRemovedOldVoters() []string {
+	ids := slices.Collect(maps.Keys(l.RemovedOldVoters))
+	for id := range l.Unfenced {
+		if _, isMember := l.Nodes[id]; !isMember && l.IsOldVoter(id) && !l.RemovedOldVoters[id] {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
 
 // ListNodes returns the members sorted by ID.
 func (l Layout) ListNodes() []NodeSpec {

@@ -14,8 +14,6 @@ type address struct {
 	probe       pacing.Pacer
 	// owners holds the incarnation that has last answered at each node's address.
 	owners map[string]string
-	// hasMoved holds the last Report.HasMoved of each node.
-	hasMoved map[string]bool
 	// epoch is what this process had promised when a control message last reached it.
 	epoch gtid.Epoch
 }

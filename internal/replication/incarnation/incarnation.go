@@ -88,7 +88,7 @@ type Tracker struct {
 
 // New returns a Tracker that has yet to boot (D1).
 func New(options Options) *Tracker {
-	return &Tracker{options: options, log: options.Log, address: address{owners: map[string]string{}, hasMoved: map[string]bool{}}}
+	return &Tracker{options: options, log: options.Log, address: address{owners: map[string]string{}}}
 }
 
 // Reset starts afresh from state, whose origin is new to this process. The predecessors must be inherited again (S7).

@@ -25,8 +25,6 @@ type Report struct {
 	Responder string `cbor:",omitempty"`
 	// Commit is the last GTID that the responder knows to be committed since its origin.
 	Commit gtid.GTID `cbor:",omitzero"`
-	// HasMoved is true while the responder's predecessors may still run on another machine (D12).
-	HasMoved bool `cbor:",omitempty"`
 }
 
 // inheritance is a restarted voter's check, by the watermark stores, that its disk has lost nothing (D10).
@@ -57,7 +55,7 @@ func (t *Tracker) RefuseInheritance(description string) { t.inheritance.refusedB
 func (t *Tracker) AnswerQuery(view View, query Query) Report {
 	return Report{
 		Incarnation: query.Incarnation, Watermarks: *t.store.watermarks, Responder: view.State.Incarnation,
-		Commit: t.GetKnownCommit(view), HasMoved: view.State.MovedFrom != "",
+		Commit: t.GetKnownCommit(view),
 	}
 }
 
@@ -69,7 +67,6 @@ func (t *Tracker) HandleReport(view View, from string, report Report) (a Actions
 	t.inheritance.answers.recordAnswer(from)
 	t.inheritance.knownCommit = gtid.Max(t.inheritance.knownCommit, report.Commit)
 	t.address.owners[from] = report.Responder
-	t.address.hasMoved[from] = report.HasMoved
 	return t.ObserveWatermarks(view, report.Watermarks), true
 }
 
@@ -108,17 +105,11 @@ func (t *Tracker) AdvanceInheritance(view View, isHistoryCurrent bool) Actions {
 	if i.answers.self.ID == "" {
 		i.answers = answers{self: view.Self, startedAt: view.Now}
 	}
-	unmovedIDs := t.listUnmovedMembers(view)
 	if i.askNodes.TryAcquire(view.Now, min(t.options.ResendInterval+(view.Now-i.answers.startedAt)/8, maxQueryInterval)) {
 		a.QueriedIDs = i.answers.listUnanswered(view.Peers)
-		for _, id := range unmovedIDs {
-			if i.answers.hasAnswered(id) { // Its disk may move later.
-				a.QueriedIDs = append(a.QueriedIDs, id)
-			}
-		}
 	}
 	a.ReadsStore = !i.answers.hasStoreAnswered && i.askStore.TryAcquire(view.Now, t.options.StoreTimeout)
-	if isHistoryCurrent && len(unmovedIDs) == 0 && !i.isGranted && i.refusedBy == "" && i.answers.isComplete(view.Now, view.Peers, view.Membership.ListMembers()) {
+	if isHistoryCurrent && view.State.MovedFrom == "" && !i.isGranted && i.refusedBy == "" && i.answers.isComplete(view.Now, view.Peers, view.Membership.ListMembers()) {
 		i.isGranted = true
 		t.setPredecessors(&a, a.State.Election.Predecessors)
 		a.addEvent(shard.EventInherited, "incarnations=%v unanswered=%v store_answered=%t", i.inherited, i.answers.listUnanswered(view.Peers), i.answers.hasStoreAnswered)
@@ -148,7 +139,7 @@ func (t *Tracker) DescribeInheritance(view View) string {
 		return ""
 	case i.refusedBy != "":
 		return fmt.Sprintf("; %s knows of a forced failover that has replaced this voter", i.refusedBy)
-	case len(t.listUnmovedMembers(view)) > 0:
+	case view.State.MovedFrom != "":
 		return describeMove(view.State.MovedFrom)
 	default:
 		return fmt.Sprintf("; this voter has restarted, and counts once the store, every member or the other regions have checked its disk (no answer from %v)",

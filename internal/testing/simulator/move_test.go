@@ -52,12 +52,20 @@ func TestMovedDiskRejoinsThroughPrimary(t *testing.T) {
 	}, useThreeVoters, useOnlyVoters)
 }
 
-func TestVotersThatHaveAllMovedNeedNoConfirmation(t *testing.T) {
+// The originals could all still run, and commit among themselves.
+func TestVotersThatHaveAllMovedNeedConfirmation(t *testing.T) {
 	t.Parallel()
 	runScenario(t, func(s *scenario) {
 		for _, voter := range s.listVoters() {
 			voter.moveDisk(0)
 			voter.confirmsMoves = false
+		}
+		s.expectThroughout(resumeTimeout, "no moved voter inherits", func() bool {
+			return !slices.ContainsFunc(s.listVoters(), func(n *node) bool { return n.getRunningProcess() != nil && len(n.getStatus().Inherited) > 0 })
+		})
+		for _, voter := range s.listVoters() {
+			voter.confirmsMoves = true
+			voter.losePower(0)
 		}
 		s.expectWriteWithin(resumeTimeout)
 	})
@@ -71,7 +79,6 @@ func TestOriginalOfMovedVotersAcknowledgesNothing(t *testing.T) {
 		epoch := original.process.directory.State().PromisedEpoch
 		for _, voter := range rest {
 			voter.moveDisk(0)
-			voter.confirmsMoves = false
 		}
 		s.giveAddressToCopy(original, s.primary)
 		s.expectThroughout(resumeTimeout, "the original acknowledges to no later leader", func() bool {

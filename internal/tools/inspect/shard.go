@@ -19,11 +19,15 @@ import (
 // VisitExcluded calls visit once with each transaction that matches filter, that
 // any node of a running shard holds, and that the shard's history excludes, in
 // the order of their GTIDs. One that no node can decide has SourceUndecided. It then returns an error unless every node has
-// answered and follows that history.
+// answered and follows that history, and status has no RemovedOldVoters.
 func VisitExcluded(ctx context.Context, nodes *nodeapi.Client, status adminapi.ShardStatus, filter Filter, visit func(Transaction) error) error {
 	primary, _ := status.FindNode(status.Primary)
 	frames, isExcluded := make(map[gtid.Position]frame.Frame), make(map[gtid.Position]bool)
 	var gaps []error
+	for _, id := range status.RemovedOldVoters {
+		gaps = append(gaps, fmt.Errorf("node=%s was removed before it had returned from a forced failover; "+
+			"run `cascade inspect` on its data directory if that is left, and then repeat with --skip-removed", id))
+	}
 	for _, node := range status.Nodes {
 		err := checkRejoined(node, primary)
 		if err == nil {
