@@ -16,11 +16,12 @@ func ListWarnings(shard Shard) []string {
 		return []string{err.Error()}
 	}
 	var warnings []string
-	if err := shard.checkSingleHistory(); err != nil {
-		warnings = append(warnings, "two stores have each started a history, and nothing is erased: "+err.Error())
-	} else if ids := listIDs(shard.selectNodes(shard.hasUnrecordedHistory)); len(ids) > 0 {
-		warnings = append(warnings, "the store does not know the history on "+strings.Join(ids, ", ")+
-			": it lacks a forced failover, or the shard was bootstrapped twice; run `cascade recover-store`")
+	if ids := listIDs(shard.selectNodes(shard.hasUnrecordedHistory)); len(ids) > 0 {
+		cause := "it lacks a forced failover, or the shard was bootstrapped twice; run `cascade recover-store`"
+		if err := shard.checkSingleHistory(); err != nil {
+			cause = "two stores have each started one, so nothing is erased: " + err.Error()
+		}
+		warnings = append(warnings, "the store does not know the history on "+strings.Join(ids, ", ")+": "+cause)
 	}
 	if !shard.IsWritable() {
 		warnings = append(warnings, shard.describeOutageWithRemedy())
