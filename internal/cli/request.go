@@ -168,7 +168,7 @@ func printOperation(output io.Writer, operation adminapi.Operation, isJSON bool)
 	}
 	switch operation.State {
 	case adminapi.StatePlanned:
-		fmt.Fprintf(output, "dry run: the request is allowed, and none of its %d changes was made\n", changeCount)
+		fmt.Fprintf(output, "dry run: the request was planned, and none of its %d changes was made\n", changeCount)
 	case adminapi.StateRunning:
 		fmt.Fprintf(output, "running: follow it with `cascade operations wait %s`\n", operation.Request.ID)
 	case adminapi.StateSucceeded:

@@ -21,6 +21,8 @@ import (
 	"example.com/cascade/internal/tools/ledgerfile"
 )
 
+const votersTopology = "../../bench/topologies/voters.yaml"
+
 // importRun is the options of an import, and the rows that it has named.
 type importRun struct {
 	importer.Options
@@ -62,7 +64,7 @@ func readStatement(t *testing.T, connected *client.Client, key string) []client.
 
 func TestImportedHistory(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
+	cluster := devtest.Start(t, devcluster.Options{Topology: votersTopology, ShardCount: 2})
 	connected := connectClient(t, cluster)
 
 	t.Run("a retry during an import does not pay", func(t *testing.T) {
@@ -144,7 +146,7 @@ func TestImportNamesAnIDThatIsNoUUIDv7(t *testing.T) {
 func TestExportImportsToTheSameStatements(t *testing.T) {
 	t.Parallel()
 	const seed, accountCount, stepCount, bank = 1, 6, 30, "{a}bank"
-	source, random := devtest.Start(t, devcluster.Options{}), rand.New(rand.NewPCG(seed, 0))
+	source, random := devtest.Start(t, devcluster.Options{Topology: votersTopology}), rand.New(rand.NewPCG(seed, 0))
 	connected, memos := connectClient(t, source), []string{"", "rent;=1+1", "a\r\nb", `\N`, "'-5%", `"x", y`, "\xff", " zoë "}
 	keys := []string{bank}
 	for index := range accountCount {
@@ -171,7 +173,7 @@ func TestExportImportsToTheSameStatements(t *testing.T) {
 		requireNoError(t, err)
 	}
 	for _, format := range []ledgerfile.Format{ledgerfile.FormatCSV, ledgerfile.FormatJSONLines} {
-		directory, destination := t.TempDir(), devtest.Start(t, devcluster.Options{})
+		directory, destination := t.TempDir(), devtest.Start(t, devcluster.Options{Topology: votersTopology})
 		run := newImportRun(t, destination, "", "")
 		_, err := exporter.Run(t.Context(), exporter.Options{Directory: directory, Format: format, OnProgress: run.OnProgress, Connect: newImportRun(t, source, "", "").Connect})
 		requireNoError(t, err)
