@@ -19,4 +19,10 @@ The first token of `ok` is still that of the debit, as a retry's must be. A repl
 **Tests.** `TestOKStaysOK`, `TestFormerPrimaryEndsWaitsThatItCannotSettle` and `TestSourceReportsNoOutcomeThatItsChildLacks`. At each `ok` the simulator reads the stored status, and fails with the mutant `state-early-ok`.
 Three older tests expected `ok` from a source that could not commit, which was this bug; they now expect `pending`.
 
-**Cost.** A payment between shards takes three commits before its reply, and not two.
+**Cost.** A payment between shards takes three commits before its reply, and not two. Settlements are also more frequent: one follows another while clients wait, in place of one in 50 ms. Their effect on capacity and on many shards is not measured.
+These runs of 5 s alternated on a dev cluster of two shards, on four cores of a very busy machine, with 4,000 payments/s between the shards. The new build has this release's other changes too.
+
+| | median (ms) | p99 (ms) |
+|---|---|---|
+| 0.5.0 | 17.0, 11.8, 12.4 | 50.4, 29.6, 29.7 |
+| With the fix | 20.9, 17.9, 18.7 | 54.5, 42.5, 42.0 |
