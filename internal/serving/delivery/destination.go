@@ -44,7 +44,10 @@ type destination struct {
 	// primary is the link that has announced the highest epoch, or nil since lostAt.
 	primary *link
 	// These are uptimes. Streams to all voters are kept before standbyUntil.
-	lostAt, standbyUntil, checkAt, awaitedAt time.Duration
+	lostAt, standbyUntil, checkAt time.Duration
+	// routedPrimary is the last one in the routes. expectedAt is the uptime at which that changed, or the term began.
+	routedPrimary string
+	expectedAt    time.Duration
 }
 
 // link keeps a stream to one voter open.
@@ -60,7 +63,7 @@ type link struct {
 
 func (s *Service) getDestination(shardID int) *destination {
 	if s.destinations[shardID] == nil {
-		s.destinations[shardID] = &destination{id: channel.ID{Source: s.options.Shard, Destination: shardID}, lostAt: s.getUptime()}
+		s.destinations[shardID] = &destination{id: channel.ID{Source: s.options.Shard, Destination: shardID}, lostAt: s.getUptime(), expectedAt: s.getUptime()}
 	}
 	return s.destinations[shardID]
 }
@@ -106,7 +109,11 @@ func (t *term) maintainStreams(now time.Duration) {
 			continue
 		}
 		hasUnconfirmed = hasUnconfirmed || t.dispatcher.IsUnconfirmed(shardID)
-		if target := t.service.getDestination(shardID); now >= target.checkAt {
+		target := t.service.getDestination(shardID)
+		if route.Primary != target.routedPrimary && route.Primary != "" {
+			target.routedPrimary, target.expectedAt = route.Primary, now
+		}
+		if now >= target.checkAt {
 			target.checkAt = now + routeCheckInterval
 			t.service.updateLinks(target, route, now)
 		}

@@ -79,6 +79,8 @@ type term struct {
 	stop       context.CancelFunc
 	// hasSurveyed is set once a call has committed. The dispatcher's first is its survey.
 	hasSurveyed bool
+	// awaitedAt is the uptime at which payments began to wait for primaries that answer, and do not confirm their channels.
+	awaitedAt time.Duration
 }
 
 // New returns a Service that lasts until ctx ends.
@@ -160,7 +162,7 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 	})
 	s.term, s.ledAt = t, s.getUptime()
 	for _, target := range s.destinations {
-		target.checkAt, target.awaitedAt = 0, 0
+		target.checkAt, target.expectedAt = 0, s.ledAt
 	}
 	s.tasks.Go(t.run)
 	return t
@@ -248,7 +250,8 @@ func (s *Service) Await(tickets []command.Ticket, onDone func()) {
 }
 
 // MayOpenSoon reports whether a payment to shard would be refused now, because its channel waits for
-// a first receipt, and should wait for that. After one such wait has been in vain, it is false for a while.
+// a first receipt, and should wait for that. The wait holds up a connection that many clients may share, so it needs a sign that the
+// destination has a primary, and the waits for several shards overlap.
 func (s *Service) MayOpenSoon(shard int) (mayOpen bool) {
 	if s.hasUnconfirmed.Load() {
 		s.update(func() { mayOpen = s.term != nil && s.term.mayOpenSoon(shard) })
@@ -262,10 +265,13 @@ func (t *term) mayOpenSoon(shard int) bool {
 		return false
 	}
 	target, now := t.service.getDestination(shard), t.service.getUptime()
-	if target.awaitedAt == 0 || now-target.awaitedAt > waitInterval {
-		target.awaitedAt = now
+	if isExpected := now-target.expectedAt < timeouts.Default.HoldTimeout; isExpected || target.primary == nil {
+		return isExpected
 	}
-	return now-target.awaitedAt < timeouts.Default.HoldTimeout
+	if t.awaitedAt == 0 || now-t.awaitedAt > waitInterval {
+		t.awaitedAt = now
+	}
+	return now-t.awaitedAt < timeouts.Default.HoldTimeout
 }
 
 // GetReport returns an empty report unless the node is the primary.

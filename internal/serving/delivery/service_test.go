@@ -29,8 +29,9 @@ const voterCount = 3
 // fixture runs the Service of a voter of shard 0. The other shards' voters announce their epochs, and confirm empty channels.
 type fixture struct {
 	*executortest.Node
-	t      *testing.T
-	routes atomic.Pointer[topology.Routes]
+	t       *testing.T
+	routes  atomic.Pointer[topology.Routes]
+	service *Service
 	// leaderIndex selects the voter of each other shard that announces itself as the primary, if any.
 	leaderIndex                     atomic.Int64
 	dialCount, openCount, lastEpoch atomic.Int64
@@ -48,6 +49,7 @@ func runService(t *testing.T, shardCount int, test func(f *fixture)) {
 		service := New(ctx, Options{
 			Executor: runner, Clock: shardclock.New(time.Now, time.Time{}), GetRoutes: f.routes.Load, Dial: f.dial, Logger: slog.New(slog.DiscardHandler),
 		})
+		f.service = service
 		var tasks sync.WaitGroup
 		tasks.Go(func() { _ = runner.Run(ctx) })
 		tasks.Go(func() { _ = service.Run(ctx) })
@@ -159,6 +161,29 @@ func TestSearchForManyPrimariesIsPaced(t *testing.T) {
 			t.Fatalf("dial_count=%d after 1 s, expected %d plus at most %d", count, destinationCount+dialBurst, dialRate)
 		}
 		f.expectStreams(voterCount*destinationCount*time.Second/dialRate, voterCount*destinationCount, voterCount*destinationCount)
+	})
+}
+
+// A payment that waits holds up its connection, which many clients may share.
+func TestNoPaymentWaitsForAShardThatStaysDown(t *testing.T) {
+	runService(t, 4, func(f *fixture) {
+		expectWaits := func(delay time.Duration, expected bool) {
+			t.Helper()
+			time.Sleep(delay)
+			for shardID := 1; shardID < 4; shardID++ {
+				if f.service.MayOpenSoon(shardID) != expected {
+					t.Errorf("a payment to shard=%d has is_waiting=%t after delay=%v", shardID, !expected, delay)
+				}
+			}
+		}
+		f.leaderIndex.Store(-1)
+		f.Promote(1)
+		expectWaits(500*time.Millisecond, true)
+		expectWaits(time.Second, false)
+		expectWaits(time.Minute, false)
+		f.publishPrimaries(4, 1)
+		expectWaits(500*time.Millisecond, true)
+		expectWaits(time.Second, false)
 	})
 }
 
