@@ -176,6 +176,7 @@ func TestExhaustedDiskStopsLedgerClock(t *testing.T) {
 			}
 			return nil
 		}
+		f.Commit() // Its report orders that write before the executor's next step.
 		isFull.Store(true)
 		frameCount := f.GetFrameCount()
 		time.Sleep(time.Minute + 100*time.Millisecond)
