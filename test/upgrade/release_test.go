@@ -25,18 +25,19 @@ import (
 const (
 	// releaseDirectoryVariable names a directory with cascade-COMMIT for each release. `.ci/run upgrade` sets it.
 	releaseDirectoryVariable = "CASCADE_RELEASE_DIRECTORY"
-	// These are the commits of the releases 0.1.0 to 0.4.0.
+	// These are the commits of the releases 0.1.0 to 0.5.0.
 	firstRelease    = "cdf668b"
 	secondRelease   = "7024824"
 	thirdRelease    = "8207e64"
 	previousRelease = "9663aa7"
+	fifthRelease    = "1ed5403f"
 	scenarioTimeout = 8 * time.Minute
 )
 
 // A stopped cluster upgrades from each of releases, and a running one from those of rollingFormatVersions.
 var (
-	releases              = []string{firstRelease, secondRelease, thirdRelease, previousRelease}
-	rollingFormatVersions = map[string]shard.FormatVersion{previousRelease: shard.FormatVersion4}
+	releases              = []string{firstRelease, secondRelease, thirdRelease, previousRelease, fifthRelease}
+	rollingFormatVersions = map[string]shard.FormatVersion{previousRelease: shard.FormatVersion4, fifthRelease: shard.FormatVersion5}
 )
 
 // mixedCluster is a dev cluster with TLS and accounts that an earlier release
@@ -58,22 +59,22 @@ func findRelease(t *testing.T, commit string) string {
 	return filepath.Join(directory, "cascade-"+commit)
 }
 
-func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
+func startReleaseCluster(t *testing.T, commit string, devFlags ...string) *mixedCluster {
 	t.Parallel()
 	c := &mixedCluster{t: t, release: findRelease(t, commit), current: devtest.BuildBinary(t), directory: t.TempDir(), linkDirectory: t.TempDir()}
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	c.ctx, c.releaseFormatVersion = ctx, rollingFormatVersions[commit]
-	c.prepareRelease()
+	c.prepareRelease(devFlags...)
 	c.startCluster(c.release, false)
 	return c
 }
 
 // prepareRelease lets the release write a cluster's files to c.directory.
-func (c *mixedCluster) prepareRelease() {
-	if c.release == findRelease(c.t, thirdRelease) || c.release == findRelease(c.t, previousRelease) {
+func (c *mixedCluster) prepareRelease(devFlags ...string) {
+	if c.release != findRelease(c.t, firstRelease) && c.release != findRelease(c.t, secondRelease) {
 		// It would refuse ports that this process has reserved, and its own reservation ends when it exits.
-		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", "0")
+		c.runCommand(c.release, append([]string{"dev", "--prepare", "--secure", "--no-delay", "--base-port", "0"}, devFlags...)...)
 		shiftPorts(c.t, filepath.Join(c.directory, config.FileName), reservePorts(c.t))
 	} else {
 		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", strconv.Itoa(reservePorts(c.t)))

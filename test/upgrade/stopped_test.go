@@ -120,11 +120,11 @@ func TestRestoredClusterRollsBackWhileFormatIsHeld(t *testing.T) {
 
 func TestBackupOfReleaseIsContinued(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{secondRelease, thirdRelease, previousRelease} {
+	for _, commit := range []string{secondRelease, thirdRelease, previousRelease, fifthRelease} {
 		t.Run(commit, func(t *testing.T) {
 			c, location := startReleaseCluster(t, commit), t.TempDir()
 			c.backUpSampleData(c.release, location, "snapshot")
-			if commit == previousRelease {
+			if rollingFormatVersions[commit] != 0 {
 				c.rollOut(c.current)
 			} else {
 				c.restartOnThisBuild()

@@ -53,7 +53,11 @@ func TestServesEarlierDataDirectories(t *testing.T) {
 			}
 			cluster := devtest.Start(t, devcluster.Options{Directory: directory, HasNoDelay: true, SkipWait: true, Configure: setClusterID})
 			// The store is new, and copies of a directory cannot vouch for the originals (D2).
-			requireNoError(t, cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}))
+			recovery := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}
+			for _, node := range cluster.Config.Nodes {
+				recovery.ConfirmStopped = append(recovery.ConfirmStopped, node.ID) // The cluster that wrote the fixture has ended.
+			}
+			requireNoError(t, cluster.ExecuteUntilDone(ctx, recovery))
 			requireNoError(t, cluster.WaitUntilHealthy(ctx))
 
 			connected := connect(ctx, t, cluster)
