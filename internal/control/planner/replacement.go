@@ -188,6 +188,7 @@ func (v SpareView) advanceReplacement(s Shard, id string) (ReplacementChange, bo
 	old, hasOld := s.Layout.Nodes[replacement.OldID]
 	step := replacementStep{s, id, replacement}
 	isSpareCurrent := !spare.Drained && s.describePendingNode(spare) == ""
+	isOldDemoted := isVoter(spare) && !isVoter(old) // After a forced failover the shard may need the spare's vote, and the old node cannot take it back.
 	switch phase := replacement.Phase; {
 	case !hasSpare:
 		return step.end(adminapi.EventReplacementCanceled, "an operator removed "+id)
@@ -202,6 +203,10 @@ func (v SpareView) advanceReplacement(s Shard, id string) (ReplacementChange, bo
 	case !hasOld && isSpareCurrent:
 		return step.end(adminapi.EventNodeReplaced, "an operator removed "+replacement.OldID)
 	case !hasOld:
+	case isOldDemoted && phase == topology.ReplacementRetiring:
+		return step.enterPhase(topology.ReplacementCopying, "") // This ends the drain.
+	case isOldDemoted:
+		return step.end(adminapi.EventReplacementCanceled, fmt.Sprintf("%s is a %s now, and %s stays a voter", old.ID, old.Role, id))
 	case s.Layout.IsOldVoter(old.ID):
 		return step.withdrawSpare(old.ID + " has missed a forced failover, and may hold the writes that it lost")
 	case phase == topology.ReplacementRetiring && !old.Drained:

@@ -114,3 +114,12 @@ func TestOnlyWithdrawnSpareIsReleased(t *testing.T) {
 		t.Errorf("requests=%+v while no primary is known to hold the data", requests)
 	}
 }
+
+func TestSpareStaysVoterIfOldVoterIsDemoted(t *testing.T) {
+	view := applyReplacements(advanceTime(newSpareView([]Shard{loseNodes(newShard(0), "v5")}, 1, "c"), time.Minute))
+	setRole(view.Shards[0].Layout, view.Shards[0].Layout.Nodes["v5"], shard.RoleReader)
+	view.Shards[0] = repair(setCondition(view.Shards[0], Stable, "v5", "c-1"))
+	if layout := applyReplacements(view).Shards[0].Layout; len(layout.Replacements) > 0 || !isVoter(layout.Nodes["c-1"]) || layout.Nodes["c-1"].Drained {
+		t.Errorf("replacements=%v and spare=%+v; expected a voter that replaces nothing", layout.Replacements, layout.Nodes["c-1"])
+	}
+}

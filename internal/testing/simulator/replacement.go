@@ -27,12 +27,21 @@ type replacer struct {
 	absentSince map[string]time.Time
 	// excusedAt is the last poll at which a node answered, or nothing in its zone did.
 	excusedAt map[string]time.Duration
-	// startSequences holds, for each spare, the last committed sequence when it was added.
-	startSequences map[string]gtid.Sequence
+	// startPositions holds, for each spare, the last committed frame when it was added.
+	startPositions map[string]gtid.Position
 }
 
 // RunReplacements is Run for a shard that loses machines for good, and whose controller replaces them by spare nodes.
 func RunReplacements(seed uint64, trace io.Writer) (Statistics, error) {
+	return runReplacements(seed, trace, false)
+}
+
+// RunReplacementsWithRecoveries is RunReplacements beside repeated forced failovers.
+func RunReplacementsWithRecoveries(seed uint64, trace io.Writer) (Statistics, error) {
+	return runReplacements(seed, trace, true)
+}
+
+func runReplacements(seed uint64, trace io.Writer, hasRecoveries bool) (Statistics, error) {
 	const spareCount = 4
 	random := newRandom(seed)
 	config := drawConfig(random)
@@ -42,16 +51,23 @@ func RunReplacements(seed uint64, trace io.Writer) (Statistics, error) {
 	s.startController(spares...)
 	r := &replacer{
 		controller: s.controller, replaceAfter: drawMilliseconds(random, 1000, 4000), spares: spares, assignments: map[string]*nodeapi.Assignment{},
-		isLost: map[string]bool{}, excusedAt: map[string]time.Duration{}, startSequences: map[string]gtid.Sequence{},
+		isLost: map[string]bool{}, excusedAt: map[string]time.Duration{}, startPositions: map[string]gtid.Position{},
 	}
 	s.schedule(monitorInterval, r.runRound)
 	err := s.run(func() {
 		s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > 0 })
 		own := r.listFaults()
-		s.runFaults(slices.Concat(s.drawFaults(transientFaults), s.drawFaults(own), own[:2]), 25*time.Second)
+		drawn := slices.Concat(s.drawFaults(transientFaults), s.drawFaults(own), own[:2])
+		if hasRecoveries {
+			drawn = append(drawn, fault{"lose_voters", (*node).loseVoters})
+		}
+		s.runFaults(drawn, 25*time.Second)
 		s.repairMachines()
 		r.checkReplacements()
 		r.restoreMachines()
+		if hasRecoveries {
+			r.checkRecovery()
+		}
 		r.checkSettled()
 	})
 	return s.statistics, err
@@ -225,7 +241,7 @@ func (r *replacer) checkAddition(spare, old topology.NodeSpec) {
 	if r.checkAbsence(old.ID); !r.isSameZone(spare.ID, old.ID) || spare.Role != old.Role || old.Drained {
 		r.failf("replacement", "spare=%+v replaces node=%+v, expected the same zone and role, and no drain", spare, old)
 	}
-	r.startSequences[spare.ID] = r.checker.getLastCommitted().Sequence
+	r.startPositions[spare.ID] = r.checker.getLastCommitted()
 }
 
 func (r *replacer) checkAbsence(id string) {
@@ -235,8 +251,12 @@ func (r *replacer) checkAbsence(id string) {
 }
 
 func (r *replacer) checkTakeover(spareID, oldID string) {
-	if p := r.findNode(spareID).getRunningProcess(); p == nil || p.replica.GetStatus().History.Last().Sequence < r.startSequences[spareID] {
-		r.failf("replacement", "node=%s leaves before spare=%s holds sequence=%d", oldID, spareID, r.startSequences[spareID])
+	start := r.startPositions[spareID]
+	for !r.checker.contains(start) { // A forced failover has lost it.
+		start = r.checker.previous[start]
+	}
+	if p := r.findNode(spareID).getRunningProcess(); p == nil || p.replica.GetStatus().History.Last().Sequence < start.Sequence {
+		r.failf("replacement", "node=%s leaves before spare=%s holds sequence=%d", oldID, spareID, start.Sequence)
 	}
 }
 
@@ -245,7 +265,8 @@ func (r *replacer) checkReplacements() {
 	findUnreplaced := func() string {
 		for _, n := range r.listMembers() {
 			_, isSpare := r.layout.Replacements[n.id]
-			if r.isLost[n.id] && !r.layout.Nodes[n.id].Drained && !isSpare && slices.ContainsFunc(r.spares, func(spare *node) bool {
+			isKept := r.layout.Unfenced[n.id].Role == shard.RoleVoter // Only an operator gives up the writes that a forced failover has lost.
+			if r.isLost[n.id] && !r.layout.Nodes[n.id].Drained && !isSpare && !isKept && slices.ContainsFunc(r.spares, func(spare *node) bool {
 				_, wasRemoved := r.layout.MinIssueTimes[spare.id]
 				isAvailable := !r.isMember(spare.id) && !wasRemoved && r.isWaiting(spare) || r.layout.Replacements[spare.id].OldID == n.id && !r.layout.Nodes[spare.id].Drained
 				return r.isSameZone(n.id, spare.id) && !r.isLost[spare.id] && isAvailable

@@ -20,3 +20,11 @@ func TestReplacementSeeds(t *testing.T) {
 }
 
 func TestReplacementSeedReplaysExactly(t *testing.T) { requireExactReplay(t, RunReplacements) }
+
+func TestReplacementRecoverySeeds(t *testing.T) {
+	t.Parallel()
+	totals := runSeeds(t, RunReplacementsWithRecoveries)
+	if totals["seeds"] >= defaultSeedCount && (totals[adminapi.EventNodeReplaced] == 0 || totals["lossy_recovery"] == 0) {
+		t.Errorf("totals=%v; expected replacements and lossy recoveries", totals)
+	}
+}
