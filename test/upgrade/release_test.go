@@ -105,8 +105,9 @@ func (c *mixedCluster) formatVersionConflict() string {
 }
 
 // reservePorts returns the base port for a cluster of an earlier release, which ignores the reservations of other clusters.
+// The range has room for 27 nodes.
 func reservePorts(t *testing.T) int {
-	return parsePort(devtest.Prepare(t, devcluster.Options{Directory: t.TempDir()}).Nodes[0].Client.Address)
+	return parsePort(devtest.Prepare(t, devcluster.Options{Directory: t.TempDir(), ShardCount: 3}).Nodes[0].Client.Address)
 }
 
 func parsePort(address string) int { return int(netip.MustParseAddrPort(address).Port()) }
