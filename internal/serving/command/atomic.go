@@ -87,13 +87,16 @@ func runAtomic(e *execution, call *Call) error {
 	if err != nil {
 		return err
 	}
-	if stored.reply != nil && (!payments.isDuplicate || !payments.isRestored) {
-		return e.writeAtomicReply(call, stored, false)
-	}
-	if payments.isPending && payments.refusal != nil { // A repair may have restored only some of its legs so far.
+	// A forced failover may have kept a deposed primary's error, and lost the payments that its successor made for this request.
+	isOverruled := payments.isDuplicate && (payments.isRestored || payments.paidAt.Epoch.Generation() > stored.gtid.Epoch.Generation())
+	hasStoredError := stored.reply != nil && !isOverruled
+	if hasStoredError || payments.refusal != nil { // A repair may yet restore its legs, or the rest of them.
 		if err := e.checkDeclineIsFinal(call); err != nil {
 			return err
 		}
+	}
+	if hasStoredError {
+		return e.writeAtomicReply(call, stored, false)
 	}
 	if call.hasCrossSlotLegs && !payments.isDuplicate && payments.refusal == nil {
 		if payments.refusal = e.findDeclinedLeg(call.queued[call.conditionCount:]); payments.refusal != nil && !errors.As(payments.refusal, new(replyError)) {
@@ -163,12 +166,16 @@ type paymentCheck struct {
 
 func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err error) {
 	firstPaidIndex, hasUnpaid, hasSeveralRequests := -1, false, false
+	var pendingRoutes []paymentRoute
 	for index, command := range commands {
 		if !command.HasPayment() {
 			continue
 		}
 		state, err := e.findPayment(command)
 		check.isPending, check.isRestored = check.isPending || state.isPending, check.isRestored || state.isRestored
+		if state.isPending && !slices.Contains(pendingRoutes, state.route) {
+			pendingRoutes = append(pendingRoutes, state.route)
+		}
 		switch refusal, isRefusal := errors.AsType[replyError](err); {
 		case err != nil && !isRefusal:
 			return check, err
@@ -186,8 +193,10 @@ func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err err
 	}
 	// A reply of "pending" would promise one outcome for all.
 	if hasSeveralRequests && check.isPending && !check.isRestored && !hasUnpaid {
-		check.refusal = newReplyError("CONFLICT index=%d separate requests have made these payments, and some are still pending; nothing was changed", firstPaidIndex)
-		return check, nil
+		if hasOneOutcome, err := e.hasOneOutcome(pendingRoutes); !hasOneOutcome || err != nil {
+			check.refusal = newReplyError("CONFLICT index=%d separate requests have made these payments, and some are still pending; nothing was changed", firstPaidIndex)
+			return check, err
+		}
 	}
 	if check.isDuplicate = firstPaidIndex >= 0 && !hasUnpaid; firstPaidIndex >= 0 && hasUnpaid {
 		check.refusal = newReplyError("CONFLICT index=%d this payment was made by another request, but not all the others were; nothing was changed", firstPaidIndex)

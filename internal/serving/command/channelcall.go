@@ -25,6 +25,8 @@ type ChannelResult struct {
 	// Held is the result of a survey, and HasInherited says that entries await their takeovers.
 	Held         channel.Held
 	HasInherited bool
+	// HasWaitingGroups, from a survey, covers a restored group that holds no leg.
+	HasWaitingGroups bool
 	// HasAgreedEverywhere and HeirRanges, by destination, from a survey, and CededSlots are those of the deliveries that follow Heads.
 	HasAgreedEverywhere bool
 	HeirRanges          map[int]channel.HeirRanges
@@ -107,7 +109,10 @@ func NewSurveyCall() *Call {
 			result.HasAgreedEverywhere = cmp.Or(refusal, err, rangesErr) == nil
 		}
 		result.Held, err = readHeld(e.reader, e.shard)
-		return cmp.Or(inheritedErr, err)
+		return cmp.Or(inheritedErr, err, e.reader.IterateElements([]byte{prefixWaitingGroup}, []byte{prefixWaitingGroup + 1}, false, func(_, _ []byte) bool {
+			result.HasWaitingGroups = true
+			return false
+		}))
 	})
 }
 

@@ -201,16 +201,14 @@ func (e *execution) checkDeclineIsFinal(call *Call) (err error) {
 	return err
 }
 
-// overrideDecline gives route to the payment of entry, if its key holds a decline of the same terms.
-func (e *execution) overrideDecline(route paymentRoute, entry *channel.Entry, stored storedValue) (isOverridden bool) {
-	if stored.kind != kindPayment {
-		return false
-	}
-	record, err := decodePaymentRecord(stored)
-	terms, termsErr := record.decodeTermsForEntry(entry)
-	if err != nil || termsErr != nil || !record.status.isDecline() || !bytes.Equal(terms.append(nil, entry.Key), newEntryTerms(entry).append(nil, entry.Key)) {
-		return false
+// overrideRefusal gives route to the payment of entry, if its key holds the same payment, and that was declined or refunded.
+// A promised credit also replaces a pending one: a group pays a leg only after the refund of its retry (lostgroup.go).
+func (e *execution) overrideRefusal(route paymentRoute, entry *channel.Entry) (isOverridden bool, err error) {
+	record, found, err := e.findRecordOfEntry(entry)
+	awaitsRefund := record.status == paymentSent && !record.route.isGroup() && entry.Kind == channel.KindPromisedCredit
+	if !found || !record.status.isDecline() && !awaitsRefund {
+		return false, err
 	}
 	e.putMovedRoute(entry.Key, route)
-	return true
+	return true, nil
 }

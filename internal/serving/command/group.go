@@ -238,6 +238,9 @@ func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Ou
 // A release also waits while the disk is exhausted.
 func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
 	if len(progress.promises) == 0 && !progress.isReleased {
+		if isWaiting, err := e.restoreRefundedLegs(group, progress, result); isWaiting || err != nil {
+			return isWaiting, err
+		}
 		legs, err := e.listLegs(group)
 		if len(legs) > 0 && e.primary.isForeign(legs[0].From) {
 			return false, cmp.Or(err, e.dropGroup(group, result))

@@ -1,8 +1,6 @@
 package command
 
 import (
-	"cmp"
-
 	"example.com/cascade/internal/model/channel"
 )
 
@@ -34,7 +32,7 @@ func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reaso
 		if isWaiting && e.isBudgetSpent() {
 			break
 		}
-		if err := cmp.Or(e.restoreDebit(newGroupRoute(entry.Group), leg, false, result), e.putLegs(entry.Group, int(*count), []channel.Entry{*leg})); err != nil {
+		if err := e.restoreLeg(entry.Group, int(*count), leg, result); err != nil {
 			return false, err
 		}
 		*count, isWaiting = index, true

@@ -247,27 +247,15 @@ func (e *execution) isSent(entry *channel.Entry) (bool, error) {
 	return route != paymentRoute{}, cmp.Or(recordErr, err)
 }
 
-// restoreGroup debits all legs of the group of entry, if that is lost. Each was promised. Those that
-// no destination turns out to have are released again once all their channels are open.
-func (e *execution) restoreGroup(entry *channel.Entry, result *ChannelResult) error {
-	if _, found, err := e.readGroup(entry.Group); found || err != nil || len(entry.Legs) == 0 {
-		return err
-	}
-	var legs []channel.Entry
-	for leg := range entry.Legs.List() {
-		if err := e.restoreDebit(newGroupRoute(entry.Group), leg, false, result); err != nil {
-			return err
-		}
-		legs = append(legs, *leg)
-	}
-	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
-	return e.holdLegs(entry.Group, legs, groupProgress{})
-}
-
 func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
 	if isAdopted, err := e.adoptDebit(route, entry); isAdopted || err != nil {
 		return err
 	}
+	return e.forceDebit(route, entry, isRejected, result)
+}
+
+// forceDebit debits entry whatever the balance, and makes its key lead to route if it can.
+func (e *execution) forceDebit(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
 	if err := cmp.Or(e.restoreCapture(entry), e.forceAmount(entry, sideRestoredDebit)); err != nil {
 		return err
 	}
@@ -278,10 +266,10 @@ func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRej
 	if err != nil {
 		return err
 	}
-	existing, err := e.readValue(entry.Key)
-	if err == nil && e.overrideDecline(route, entry, existing) {
-		return e.putStep(reservedDebit, route, entry, paymentOK)
+	if isOverridden, err := e.overrideRefusal(route, entry); isOverridden || err != nil {
+		return cmp.Or(err, e.putStep(reservedDebit, route, entry, paymentOK))
 	}
+	existing, err := e.readValue(entry.Key)
 	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
 	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
 		result.Unrecorded = append(result.Unrecorded, string(entry.Key))

@@ -208,7 +208,7 @@ func (d *Dispatcher) survey() {
 			s.advance()
 		}
 		for kind, isRetrying := range d.isRetrying {
-			if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0 || result.HasInherited) && !isRetrying {
+			if (result.Held.BlockedCount > 0 || result.Held.HeldLegCount > 0 || result.HasInherited || result.HasWaitingGroups) && !isRetrying {
 				d.retryHeld(kind)
 			}
 		}

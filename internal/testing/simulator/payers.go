@@ -82,6 +82,8 @@ type leg struct {
 	amount   int64
 	hold     *hold
 	drawnAt  time.Duration
+	// isRetriedAlone says that a client has also sent this leg of an ATOMIC as a request of its own.
+	isRetriedAlone bool
 }
 
 func (l *leg) String() string {

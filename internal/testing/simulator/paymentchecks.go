@@ -155,13 +155,13 @@ func (t transaction) precedes(later transaction) bool {
 	return t.committedAt <= later.frame.builtAt
 }
 
-// checkAllOrNothing checks that one transaction debits all legs, and that none is refunded if another is credited.
+// checkAllOrNothing checks that all legs are debited or none, by one transaction unless a client has sent one alone, and that none is refunded if another is credited.
 func (l *ledger) checkAllOrNothing(p *payment) {
-	first := l.getMovements(p.legs[0])
+	first := l.getMovements(p.legs[max(slices.IndexFunc(p.legs, func(moved *leg) bool { return !moved.isRetriedAlone }), 0)])
 	var creditCount, refundCount int
 	for _, moved := range p.legs {
 		m := l.getMovements(moved)
-		if !slices.EqualFunc(m.debits, first.debits, func(a, b transaction) bool { return a.id == b.id }) {
+		if !slices.EqualFunc(m.debits, first.debits, func(a, b transaction) bool { return a.id == b.id || moved.isRetriedAlone }) {
 			l.failf("all-or-nothing", "no single transaction has every debit of request=%q", p.text)
 		}
 		creditCount, refundCount = creditCount+len(m.credits), refundCount+len(m.refunds)
