@@ -110,7 +110,14 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 		if err == nil || !strings.Contains(string(output), c.formatVersionConflict()) {
 			t.Errorf("the release opened an activated directory with error %v:\n%s", err, output)
 		}
-		if !maps.Equal(before, hashFiles(t, process.DataDirectory)) {
+		after := hashFiles(t, process.DataDirectory)
+		if c.release == findRelease(t, fifthRelease) { // It frees the space for its start before it reads the version. Those files hold no data.
+			maps.DeleteFunc(before, func(path string, _ [sha256.Size]byte) bool {
+				_, exists := after[path]
+				return !exists && strings.HasPrefix(path, filepath.Join(process.DataDirectory, "ballast."))
+			})
+		}
+		if !maps.Equal(before, after) {
 			t.Error("the release changed the directory that it refused")
 		}
 
