@@ -80,6 +80,9 @@ func (e *execution) abortPayments(queued []*Call, failure commandFailure) error 
 		return failure.formatAbort() // Even if the transaction itself deleted the record, each attempt will.
 	}
 	legs, err := e.findUnpaidLegs(queued)
+	if err == nil && len(legs) > 0 {
+		err = e.checkPayersAreImported(queued)
+	}
 	if err != nil {
 		return err
 	}

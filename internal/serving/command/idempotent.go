@@ -142,6 +142,11 @@ func (e *execution) runAndStore(call *Call, run handler) (storedReply, error) {
 			e.reply.WriteError(err.Error())
 		}
 	}
+	if e.reply.Buffer[offset] == '-' {
+		if err := e.checkPayersAreImported(call.queued); err != nil {
+			return storedReply{}, err
+		}
+	}
 	stored := storedReply{slices.Clone(e.reply.Buffer[offset:]), e.gtid}
 	e.reply.Buffer = e.reply.Buffer[:offset]
 	e.putIdempotencyRecord(key, stored.reply)

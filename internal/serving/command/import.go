@@ -26,6 +26,10 @@ import (
 const (
 	// ImportKeep stands for the floor or freeze that the account has, or for the default.
 	ImportKeep = "KEEP"
+	// These replace the status "duplicate" of a request that blocks. ImportUnblocking says that an earlier run had stored all
+	// its payments, and was interrupted between its two passes of unblocking. ImportReblocked says that the account was not blocked.
+	ImportUnblocking = "unblocking"
+	ImportReblocked  = "reblocked"
 	// ClosedHistoryText ends the refusal of a new line for an account that is not blocked.
 	ClosedHistoryText = "the account's import has ended"
 
@@ -35,6 +39,24 @@ const (
 
 // ErrImporting refuses a debit or a hold of a blocked account. Nothing is stored, because the import may yet bring that payment.
 var ErrImporting = errors.New(`"cascade import" has not finished the history of the payer's account`)
+
+// checkPayersAreImported precedes the storing of any failure of a transaction. It returns ErrImporting if the payer of one of
+// commands is blocked, since the failure may come from a payment that the balance includes and that has no record yet.
+func (e *execution) checkPayersAreImported(commands []*Call) error {
+	for _, command := range commands {
+		if !command.HasPayment() || len(command.transfer.from) == 0 {
+			continue
+		}
+		payer, _, err := e.getBalance(command.transfer.from, &e.payer, paymentUnknownFrom)
+		if err != nil {
+			return err
+		}
+		if payer.account != nil && payer.account.flags&flagBlocksDebits != 0 {
+			return ErrImporting
+		}
+	}
+	return nil
+}
 
 // importState is the part of an account that lasts from its import to its first payment.
 type importState struct {
@@ -128,6 +150,13 @@ func runImport(e *execution, call *Call) error {
 	if request.block < unblockCredits {
 		if status, err = e.importBalance(target, &request); err != nil {
 			return err
+		}
+	}
+	if isBlocking := request.block == blockFirst || request.block == blockAgain; isBlocking && status == "duplicate" && oldFlags&flagBlocksCredits == 0 {
+		if oldFlags&flagBlocksDebits != 0 {
+			status = ImportUnblocking
+		} else if request.block == blockAgain {
+			status = ImportReblocked
 		}
 	}
 	switch {

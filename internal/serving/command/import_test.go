@@ -52,3 +52,31 @@ func TestPaymentBeyondRetentionIsRefusedAndCannotPayAgain(t *testing.T) {
 	expectReply(t, connection, "CASCADE.IMPORT {a}ann EUR KEEP KEEP 50 UNBLOCK", "*2 duplicate :0")
 	expectReply(t, connection, "TRANSFER {a}old {a}ann {a}bob 5 MEMO m", "-EXPIRED...")
 }
+
+func TestTransactionOfBlockedAccountStoresNoFailure(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "CASCADE.IMPORT {a}ann EUR KEEP KEEP 50 BLOCK", "*2 ok :0")
+	expectReply(t, connection, "CASCADE.HISTORY {a}ann {a}first {a}ann {a}bob 5 1000 55 m", "+ok")
+	const payment = "DO 7 TRANSFER {a}second {a}ann {a}bob 5 MEMO m"
+	requests := []string{
+		"ATOMIC {a} 1800000000000 legs DO 7 TRANSFER {a}first {a}ann {a}bob 5 MEMO m " + payment,
+		"ATOMIC {a} 1800000000000 condition IFEQ {a}ann 55 " + payment,
+		"ATOMIC {a} 1800000000000 release DO 2 RELEASE {a}hold " + payment,
+	}
+	for _, request := range requests {
+		if reply, err := connection.Execute(strings.Fields(request)...); !errors.Is(err, command.ErrImporting) {
+			t.Errorf("request=%q has reply=%q error=%v, expected ErrImporting", request, reply, err)
+		}
+	}
+	expectReply(t, connection, "MULTI", "+OK")
+	expectReply(t, connection, "RELEASE {a}hold", "+QUEUED")
+	expectReply(t, connection, "TRANSFER {a}second {a}ann {a}bob 5 MEMO m", "+QUEUED")
+	if reply, err := connection.Execute("EXEC"); !errors.Is(err, command.ErrImporting) {
+		t.Errorf("EXEC has reply=%q error=%v, expected ErrImporting", reply, err)
+	}
+	expectReply(t, connection, "CASCADE.HISTORY {a}ann {a}second {a}ann {a}bob 5 1000 50 m", "+ok")
+	expectReply(t, connection, "CASCADE.IMPORT {a}ann EUR KEEP KEEP 50 UNBLOCK", "*2 duplicate :2")
+	for _, request := range requests {
+		expectReply(t, connection, request, "*3 duplicate...")
+	}
+}

@@ -29,6 +29,8 @@ type account struct {
 	hasFloor, hasFrozen bool
 	// Only the account's lane changes these. isNew says that this run has imported it first, so that it has no history yet.
 	isRejected, isNew bool
+	// status is that of the account's first reply.
+	status string
 	// storedLineCount counts the lines of its history that the cluster has accepted.
 	storedLineCount int64
 	// historyBalance is the balance before the next payment to be sent. It starts as Balance less all payments.

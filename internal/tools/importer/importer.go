@@ -2,11 +2,13 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/big"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/text/encoding"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/tools/exporter"
 	"example.com/cascade/internal/tools/ledgerfile"
 )
@@ -187,7 +190,7 @@ func (i *importer) finishRow(stage string, rowCount int64, status string, refusa
 	case refusal.Reason != "":
 	case status == "ok":
 		i.report.NewRowCount++
-	case status == "duplicate":
+	case status != "":
 		i.report.DuplicateRowCount++
 	}
 	if i.doneCount++; i.doneCount%batchSize == 0 || i.doneCount == rowCount {
@@ -233,6 +236,7 @@ func (i *importer) sendAccounts(ctx context.Context) error {
 			send(request{next.buildCommand(true, options...), func(reply client.Reply) {
 				status, _ := parseImportReply(reply)
 				refusal := getRefusal(reply.Error())
+				next.status = status
 				if next.isRejected, next.isNew = refusal != "", status == "ok" && !i.ReplacesBalances; strings.Contains(refusal, "imported before") {
 					refusal += "; --replace-balances changes it"
 				}
@@ -242,18 +246,37 @@ func (i *importer) sendAccounts(ctx context.Context) error {
 		return nil
 	})
 	if err == nil && i.report.RefusedRowCount > 0 && i.PaymentsPath != "" && !i.SkipsInvalid { // Their payments could not be added later.
-		return fmt.Errorf("the cluster has refused account_count=%d, so no payment was imported; correct those rows, or leave them and their payments out with --skip-invalid", i.report.RefusedRowCount)
+		return i.stopAtRefusedAccounts(ctx)
 	}
 	return err
 }
 
-// unblockAccounts lets all accounts take credits before any may pay, so that no payment that has waited for its payer is declined for its payee.
+// stopAtRefusedAccounts returns the error of a run that sends no payment. It first unblocks the accounts whose history is complete.
+func (i *importer) stopAtRefusedAccounts(ctx context.Context) error {
+	refusedCount, isComplete := i.report.RefusedRowCount, func(listed *account) bool { return listed.status == command.ImportReblocked }
+	result := fmt.Errorf("the cluster has refused account_count=%d, so this run has imported no payment; correct those rows, or leave them and their payments out with --skip-invalid", refusedCount)
+	if i.report.NewRowCount == 0 && slices.ContainsFunc(i.accounts, func(listed *account) bool { return listed.status == command.ImportUnblocking }) {
+		isComplete = isAccepted
+		result = fmt.Errorf("an earlier run had stored and checked its payments, and this one has unblocked its remaining accounts. It has not compared the files again, "+
+			"because account_count=%d are refused, as is one that has had a payment since", refusedCount)
+	}
+	return cmp.Or(i.unblockSelected(ctx, isComplete), result)
+}
+
+func isAccepted(listed *account) bool { return !listed.isRejected }
+
 func (i *importer) unblockAccounts(ctx context.Context) error {
+	return i.unblockSelected(ctx, isAccepted)
+}
+
+// unblockSelected lets all accounts take credits before any may pay, so that no payment that has waited for its payer is declined for its payee.
+func (i *importer) unblockSelected(ctx context.Context, isSelected func(*account) bool) error {
+	i.doneCount = 0
 	options := []string{"UNBLOCKCREDITS", "UNBLOCK"}
 	for _, option := range options {
 		err := runLanes(ctx, i.cluster, func(_ context.Context, send func(request)) error {
 			for _, next := range i.accounts {
-				if next.isRejected {
+				if !isSelected(next) {
 					i.finishRow("unblocking", int64(len(options)*len(i.accounts)), "", Rejection{})
 					continue
 				}
@@ -299,7 +322,7 @@ func (i *importer) checkTotals(ctx context.Context) error {
 			send(request{next.buildCommand(false, i.listBlockOptions()...), func(reply client.Reply) {
 				status, lineCount := parseImportReply(reply)
 				i.mutex.Lock()
-				check(next, status == "duplicate" && lineCount >= next.storedLineCount, "line_count=%d error=%v, expected %d", lineCount, reply.Error(), next.storedLineCount)
+				check(next, (status == "duplicate" || status == command.ImportUnblocking) && lineCount >= next.storedLineCount, "line_count=%d error=%v, expected %d", lineCount, reply.Error(), next.storedLineCount)
 				i.mutex.Unlock()
 				i.finishRow("checking totals", int64(len(i.accounts)), "", Rejection{})
 			}})
