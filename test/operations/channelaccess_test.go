@@ -58,6 +58,12 @@ func TestControllerNeitherReadsNorInventsPayments(t *testing.T) {
 			t.Errorf("a repair of an entry that source=%d has never sent got response=%s", source, response)
 		}
 	}
+	for _, destination := range []int{-1, 0, 1 << 62} {
+		invalid := nodeapi.RepairRequest{Half: reconcile.HalfDebit, Range: reconcile.Range{ID: channel.ID{Destination: destination}, IsInbound: true, Last: 1}}
+		if response, err := l.callPrimary("c1", 0, nodeapi.RepairPath, invalid); err == nil || !strings.Contains(err.Error(), "two different shards") {
+			t.Errorf("a repair for destination=%d got response=%s and error=%v", destination, response, err)
+		}
+	}
 	// A range that nobody has lost changes nothing.
 	_, err := l.callPrimary("c1", 1, nodeapi.RepairPath, nodeapi.RepairRequest{Half: reconcile.HalfCredit, Range: reconcile.Range{ID: id, Last: 2}})
 	l.check(err)
