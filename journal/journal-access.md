@@ -18,6 +18,9 @@ So the command lists before it repairs.
 An audit was a series of requests of 5 s each, and is now one whose duration grows with the loss. A fixed longer timeout would also delay the failover from a silent primary.
 The controller doubles the timeout, for as long as that primary answers a read.
 
+The first version found an heir's ancestors through the routes' `Source`, which a split deletes when it ends. With TLS, no heir could then fetch its repair.
+All tests of heirs ran without TLS, where every caller passes. A tester, which is a model, found it within minutes. The slot map now gives the ancestors, and `TestRepairPassesMovedAccountsAfterAnImposedFork` runs with TLS.
+
 ## Costs
 
 - The two primaries must reach each other. Without that link the channel could not reopen either.

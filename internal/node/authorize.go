@@ -73,21 +73,17 @@ func (h *Host) getCallerRole(identity string, certificate network.Certificate) c
 	return callerOther
 }
 
-// listVoterAncestry returns the shard of which identity is a voter, and then the shards that it was split from.
-func (h *Host) listVoterAncestry(identity string, certificate network.Certificate) (shards []int) {
+// listVoterAncestry returns the shard of which identity is a voter and the shards that it descends from, or nil unless it has slots.
+func (h *Host) listVoterAncestry(identity string, certificate network.Certificate) []int {
 	routes := h.routes.Load()
 	if routes == nil {
 		return nil
 	}
 	shard := slices.IndexFunc(routes.Shards, func(route topology.ShardRoute) bool { return route.AcceptsVoter(identity, certificate) })
-	for shard >= 0 {
-		source := routes.Shards[shard].Source
-		if shards = append(shards, shard); source == nil || source.Shard >= shard {
-			break
-		}
-		shard = source.Shard
+	if shard < 0 || len(routes.Slots.ListRanges(shard)) == 0 {
+		return nil
 	}
-	return shards
+	return routes.Slots.ListOwners(routes.Slots.ListRanges(shard)[0].First)
 }
 
 // checkJournalCaller accepts the voters of the two shards of the channel id, and of their heirs.

@@ -90,7 +90,7 @@ func (h *harness) listNodes(shard int, region string) (ids []string) {
 // The other region lacks two payments and a split when the source loses its voters. The child is down meanwhile, and keeps both.
 func TestRepairPassesMovedAccountsAfterAnImposedFork(t *testing.T) {
 	t.Parallel()
-	h := startHarness(t, devcluster.Options{ShardCount: 2, SpareHostCount: 1, Topology: filepath.Join("testdata", "two-regions.yaml")})
+	h := startHarness(t, devcluster.Options{IsSecure: true, ShardCount: 2, SpareHostCount: 1, Topology: filepath.Join("testdata", "two-regions.yaml")})
 	moved, other := h.getTag(0, 0), h.getTag(1, 0)
 	h.expect("SETNX "+moved+" 100", "0", "1")
 	h.expect("SETNX "+other+" 100", "0", "1")

@@ -26,10 +26,11 @@ import (
 const (
 	// ImportKeep stands for the floor or freeze that the account has, or for the default.
 	ImportKeep = "KEEP"
-	// These replace the status "duplicate" of a request that blocks. ImportUnblocking says that an earlier run had stored all
-	// its payments, and was interrupted between its two passes of unblocking. ImportReblocked says that the account was not blocked.
+	// ImportUnblocking replaces the status "duplicate" of a request that blocks, if an earlier run
+	// had stored all its payments, and was interrupted between its two passes of unblocking.
 	ImportUnblocking = "unblocking"
-	ImportReblocked  = "reblocked"
+	// ImportReblocked replaces it if the request has blocked an account whose import had ended.
+	ImportReblocked = "reblocked"
 	// ClosedHistoryText ends the refusal of a new line for an account that is not blocked.
 	ClosedHistoryText = "the account's import has ended"
 
