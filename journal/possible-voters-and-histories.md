@@ -33,3 +33,9 @@ confirmation lasts until they reach the survivors. An operator who starts them e
 
 Fixing `Compare` was not enough. Three more places compared generations: a stream, on which the other side's primary declared a node errant, the filter of the store's views, and the controller's search for the
 working primary, which a fenced node with a higher generation hid.
+
+## The simulator
+
+No seed had found these, because the simulator had one store, and an operator who confirmed every region without stopping any, so its checker had to excuse the old voters.
+`TestStandbySeeds` has three stores and a truthful operator, and excuses nothing. With the logic of 0.5.0 put back, one piece at a time, its seeds fail for a replaced process, a spare node,
+a demoted voter, a region's name and a higher generation. It also found [a new bug](bugs/empty-node-copies-replaced-history.md). It has no splits, and no lossless recovery from an old disk.

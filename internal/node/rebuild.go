@@ -57,7 +57,8 @@ func formatError(err error) string {
 func (h *Host) newFetchOptions(listDonors func() []string) (snapshot.FetchOptions, error) {
 	space, err := h.spaceMeter.measure()
 	return snapshot.FetchOptions{
-		FollowerID: h.getFollowerID(), HTTPClient: h.newDonorClient(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
+		FollowerID: h.getFollowerID(), ClusterID: h.Cluster.ID, Shard: h.spec.Shard, ReserveSize: int64(getReserveSize(space.GetSize())),
+		HTTPClient: rebuild.IdentifyReceiver(h.newDonorClient(), h.spec.Shard, h.directory.State()),
 		DonorURLs: func() (urls []string) {
 			for _, id := range listDonors() {
 				if spec, found := h.findDonor(id); found {
@@ -140,6 +141,10 @@ func (r *ReplicaRuntime) findNeedyVoter(ctx context.Context) string {
 
 // serveDonor refuses while the node's own data may be errant (T4), unless the receiver can check it or an earlier process has.
 func (h *Host) serveDonor(writer http.ResponseWriter, request *http.Request) {
+	if !rebuild.MayFeedReceiver(request, h.spec.Shard, h.directory.State()) {
+		http.Error(writer, "the node has missed the receiver's forced failover, or has a conflicting history", http.StatusServiceUnavailable)
+		return
+	}
 	if handler := h.rebuilder.GetForwarder().Route(request); handler != nil && request.URL.Query().Get("shard") == strconv.Itoa(h.spec.Shard) {
 		handler.ServeHTTP(writer, request)
 		return

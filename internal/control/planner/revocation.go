@@ -32,7 +32,7 @@ func (s Shard) assessRevocation(report adminapi.Recovery, confirmedTargets []str
 	}
 	for _, id := range listSorted(voterIDs, listIDs(s.Layout.ListNodes())) {
 		node, isVoter := cmp.Or(known[id], topology.NodeSpec{ID: id}), slices.Contains(voterIDs, id)
-		if s.Health[id].Reachable && (!isVoter || s.isOnlyProcess(id)) {
+		if s.Health[id].Reachable && (!isVoter || s.isRestoredBackup(report) || s.isOnlyProcess(id)) {
 			continue
 		}
 		isConfirmed := slices.ContainsFunc(confirmedTargets, func(target string) bool { return namesNode(target, node, known) })

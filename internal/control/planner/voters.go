@@ -49,7 +49,7 @@ func (s Shard) listPossibleElectors(report adminapi.Recovery) (ids []string, isC
 	if s.mayHaveMissedPromotion(report) {
 		return listSorted(ids, s.listPromotableIDs()), false
 	}
-	if !s.HasStandbyStores {
+	if !s.HasStandbyStores || s.isRestoredBackup(report) {
 		return listSorted(ids), true
 	}
 	// Another group's store may have continued the shard on the unreachable nodes. The last recovery has covered those that it missed.
@@ -115,10 +115,13 @@ func (s Shard) areRolesUnknown() bool {
 }
 
 // mayHaveMissedPromotion reports whether a recovery that this store does not know may have made any node a voter.
-// The nodes of a restored backup have had no recovery in their cluster.
 func (s Shard) mayHaveMissedPromotion(report adminapi.Recovery) bool {
-	isRestoredBackup := s.Health[report.Source].Status.Durable.IsUnusedRestore()
-	return (!s.IsStoreCurrent() || s.isOldCopy()) && !isRestoredBackup || report.LostEpoch.Generation() > s.Record.Epoch.Generation()
+	return (!s.IsStoreCurrent() || s.isOldCopy()) && !s.isRestoredBackup(report) || report.LostEpoch.Generation() > s.Record.Epoch.Generation()
+}
+
+// isRestoredBackup reports whether the recovery with report starts a restored cluster, which has had neither a vote nor a recovery.
+func (s Shard) isRestoredBackup(report adminapi.Recovery) bool {
+	return s.Health[report.Source].Status.Durable.IsUnusedRestore()
 }
 
 // isOnlyProcess reports whether the reachable process of node id shows that no earlier one runs elsewhere. An empty

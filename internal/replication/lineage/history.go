@@ -86,6 +86,14 @@ func CompareOrigins(local, remote shard.Origin) Order {
 	return Compare(IdentifyOrigin(local), IdentifyOrigin(remote))
 }
 
+// MayFeed reports whether a node with state may give frames or a snapshot to one of its shard whose origin has receiverEpoch.
+// It may not if it has missed the receiver's recovery, or conflicts with it. An empty log would take anything.
+func MayFeed(state shard.DurableState, receiverEpoch gtid.Epoch) bool {
+	receiver := HistoryID{OriginEpoch: receiverEpoch}
+	return receiver.IsFirst() || state.Election == nil || state.Election.Origin.Epoch == receiverEpoch ||
+		IdentifyOrigin(state.Election.Origin).descendsFrom(receiver)
+}
+
 // Replaces reports whether the nodes of other must stop for h. Of two conflicting recoveries the one that started
 // later continues. The controllers' clocks decide only that: both histories stay on disk. Bootstraps have no order.
 func (h HistoryID) Replaces(other HistoryID) bool {

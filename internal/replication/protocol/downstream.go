@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"example.com/cascade/internal/replication/ackset"
+	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/tree"
 )
 
@@ -44,6 +45,11 @@ func (r *Replica) HandleAck(id tree.DownstreamID, ack tree.Ack) {
 		r.leadership.followers.find(voter.Child).recordAck(ack, voter.Predecessors, r.clock.now)
 		r.advance()
 	}
+}
+
+// mayFeed exempts the other shard of a split, whose origins are unrelated.
+func (r *Replica) mayFeed(subscription tree.Subscription) bool {
+	return r.isRelative(subscription.Child.ID) || lineage.MayFeed(r.state, subscription.OriginEpoch)
 }
 
 func (r *Replica) advanceDownstreams() {

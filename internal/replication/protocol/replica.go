@@ -168,6 +168,7 @@ func New(options Options) *Replica {
 	})
 	treeOptions := tree.Options{
 		ID: options.ID, Log: options.Log, Transport: options.Effects, Random: options.Random, ReadClock: r.readClock,
+		GetOriginEpoch: func() gtid.Epoch { return r.state.GetOriginEpoch() }, MayFeed: r.mayFeed,
 		GetIdentity:      func() (durability.Member, []string) { return r.getMember(), r.state.Election.ListPredecessors() },
 		IsRebuildBlocked: options.IsRebuildBlocked, MaxTailBacklog: options.MaxTailBacklog,
 	}

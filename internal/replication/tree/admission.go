@@ -40,7 +40,7 @@ func (ds *Downstreams) Review(now time.Duration, view *DownstreamView) (admissio
 				reason = RefusalUnavailable // The child must not wait for this snapshot.
 			}
 			ds.refuse(d, Refusal{Reason: reason})
-		case !view.canServe(d):
+		case !view.canServe(d) || d.phase == phaseWaiting && !ds.options.MayFeed(d.Subscription):
 			ds.refuse(d, Refusal{Reason: RefusalUnavailable})
 		default:
 			if d.phase == phaseWaiting {

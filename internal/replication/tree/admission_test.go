@@ -40,7 +40,7 @@ func (s *parentScript) expectCalls(t *testing.T, expected ...string) {
 func TestNodeWithoutRoomForSnapshotKeepsNoChildWaiting(t *testing.T) {
 	for isBlocked, expected := range map[bool]RefusalReason{false: RefusalRebuilding, true: RefusalUnavailable} {
 		script := new(parentScript)
-		downstreams := NewDownstreams(Options{Transport: script, IsRebuildBlocked: func() bool { return isBlocked }})
+		downstreams := NewDownstreams(Options{Transport: script, IsRebuildBlocked: func() bool { return isBlocked }, MayFeed: func(Subscription) bool { return true }})
 		downstreams.Add(1, Subscription{Mode: ModeCommitted}, 0)
 		downstreams.Review(0, &DownstreamView{NeedsSnapshot: true})
 		script.expectCalls(t, string(expected)+", is_confirmed=false")
@@ -49,7 +49,7 @@ func TestNodeWithoutRoomForSnapshotKeepsNoChildWaiting(t *testing.T) {
 
 func TestLeaderStartsVoterAfterReviewAndConfirmsItsConflict(t *testing.T) {
 	script, voter := new(parentScript), durability.Member{ID: "voter2"}
-	downstreams := NewDownstreams(Options{Transport: script, Log: script})
+	downstreams := NewDownstreams(Options{Transport: script, Log: script, MayFeed: func(Subscription) bool { return true }})
 	leadership := &Leadership{IsEpochCommitted: true, Round: 7, ConfirmedRound: 7, IsRecentFollower: func(string) bool { return true }}
 	view := &DownstreamView{IsActive: true, PromisedEpoch: 3, Leadership: leadership}
 

@@ -48,6 +48,8 @@ type Subscription struct {
 	Clock Instant `cbor:",omitempty"`
 	// Predecessors lists the incarnations that the child may inherit, oldest first (D10).
 	Predecessors []string `cbor:",omitempty"`
+	// OriginEpoch is that of the child's origin (G1). Releases up to 0.5.0 omit and ignore it.
+	OriginEpoch gtid.Epoch `cbor:",omitempty"`
 }
 
 // Stamp is a moment at which a primary was confirmed. It travels down the

@@ -72,6 +72,10 @@ type Options struct {
 	ReadClock func() Instant
 	// GetIdentity returns Subscription.Child and Subscription.Predecessors.
 	GetIdentity func() (self durability.Member, predecessors []string)
+	// GetOriginEpoch returns Subscription.OriginEpoch.
+	GetOriginEpoch func() gtid.Epoch
+	// MayFeed reports whether the child of subscription may take frames of this node's history.
+	MayFeed func(subscription Subscription) bool
 	// IsRebuildBlocked, unless nil, reports whether the node has no room for the snapshot that it needs.
 	IsRebuildBlocked func() bool
 	// MaxTailBacklog is the number of transactions by which a returning

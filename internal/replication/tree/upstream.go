@@ -259,6 +259,7 @@ func (u *Upstream) openStream(now time.Duration, from Source) *stream {
 	child, predecessors := u.options.GetIdentity()
 	u.options.Transport.OpenStream(u.lastStreamID, from.Parent, Subscription{
 		Child: child, Mode: from.Mode, Epoch: from.Epoch, Log: end, IsStandby: from.IsStandby, Clock: u.options.ReadClock(), Predecessors: predecessors,
+		OriginEpoch: u.options.GetOriginEpoch(),
 	})
 	return &stream{
 		id: u.lastStreamID, Request: Request{Source: from, Start: end.Position()}, startStamp: u.Freshness.stamp, received: end.Position(),

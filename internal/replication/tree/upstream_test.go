@@ -44,6 +44,7 @@ func newUpstreamScript(t *testing.T, id, plannedParent string) *upstreamScript {
 	}}
 	s.upstream = NewUpstream(Options{
 		Log: s, Transport: s, Random: rand.New(rand.NewPCG(1, 2)), ReadClock: func() Instant { return ClockOrigin },
+		GetOriginEpoch: func() gtid.Epoch { return 0 }, MayFeed: func(Subscription) bool { return true },
 		GetIdentity: func() (durability.Member, []string) { return durability.Member{ID: id}, nil },
 	})
 	s.upstream.Freshness.stamp = Stamp{Epoch: 1}

@@ -31,6 +31,8 @@ type branch struct {
 	newestElected *epochOwner
 	// acknowledged is the highest sequence that any reply has shown.
 	acknowledged gtid.Sequence
+	// replaced holds, among several stores, the branches that the recovery's store or survivors knew.
+	replaced []*branch
 	// revokedAt, unless 0, is the time after which no new request may get a reply.
 	revokedAt time.Duration
 }

@@ -37,6 +37,8 @@ type checker struct {
 	origin *shard.Origin
 	// highestRecoveryEpoch is the highest that a recovery has stored.
 	highestRecoveryEpoch gtid.Epoch
+	// highestLayoutRevision is the highest that a controller has written.
+	highestLayoutRevision int64
 }
 
 // epochOwner is the process that built an epoch's first frame.
@@ -147,7 +149,11 @@ func (c *checker) checkDurabilityUpTo(last gtid.Position) {
 
 // checkHolders checks that the rule is met for the history up to last.
 func (c *checker) checkHolders(last gtid.Position) {
-	if record := c.store.record; record.RecoverySource != nil || record.Primary == "" && record.PrimaryEpoch > c.commitEpoch {
+	record := c.store.record
+	if c.controller != nil {
+		record = c.controller.store.record
+	}
+	if record.RecoverySource != nil || record.Primary == "" && record.PrimaryEpoch > c.commitEpoch {
 		return // No failover counts the old ack set after a recovery. checkCandidate and checkElected cover the source.
 	}
 	holders := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool {

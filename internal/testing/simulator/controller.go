@@ -23,10 +23,11 @@ const (
 // controller does the I/O of package controller, beside the store, and leaves the decisions to package planner.
 type controller struct {
 	*simulation
+	// store is that of the controller's group.
+	store  *store
 	layout topology.Layout
-	// signedLayout is the statement of the last layout that was written, and highestRevision is the highest of any.
-	signedLayout    []byte
-	highestRevision int64
+	// signedLayout is the statement of the last layout that was written.
+	signedLayout []byte
 	// specs describes each node as the cluster file does.
 	specs []topology.NodeSpec
 	// hasAccessControl keeps the nodes outside the layout from the store.
@@ -59,7 +60,7 @@ type operation struct {
 // startController takes over the store's plan, without the nodes in absent.
 func (s *simulation) startController(absent ...*node) {
 	c := &controller{
-		simulation: s, layout: s.store.pollShard().Layout, hasAccessControl: s.drawChance(0.7),
+		simulation: s, store: &s.store, layout: s.store.pollShard().Layout, hasAccessControl: s.drawChance(0.7),
 		health: map[string]planner.Health{}, trends: map[string]planner.Trend{},
 	}
 	for _, n := range s.nodes {
@@ -71,7 +72,7 @@ func (s *simulation) startController(absent ...*node) {
 		delete(c.layout.Nodes, n.id)
 		n.isDead = true
 	}
-	s.controller, c.layout.FormatVersion = c, s.store.plan.FormatVersion
+	s.controller, s.store.owner, c.layout.FormatVersion = c, c, s.store.plan.FormatVersion
 	c.generation = max(s.store.record.Epoch, s.checker.commitEpoch).Generation()
 	s.checker.highestRecoveryEpoch = max(s.store.record.Epoch, s.checker.commitEpoch)
 	s.store.revision = max(s.store.revision, s.store.plan.LayoutRevision)
@@ -94,7 +95,7 @@ func (c *controller) writeLayout(layout topology.Layout) {
 	c.store.revision++
 	layout.StoreID, layout.Revision = c.store.record.StoreID, min(c.layout.Revision, c.store.revision-1)
 	c.signedLayout = mustSign(signer.SignLayout(0, layout))
-	layout.Revision, c.highestRevision = c.store.revision, max(c.highestRevision, c.store.revision)
+	layout.Revision, c.checker.highestLayoutRevision = c.store.revision, max(c.checker.highestLayoutRevision, c.store.revision)
 	c.layout, c.store.plan = layout, layout.BuildPlan()
 	c.tracef("store", "layout=%+v", c.store.plan)
 	c.store.notifyWatchers()
@@ -102,7 +103,7 @@ func (c *controller) writeLayout(layout topology.Layout) {
 
 // requestStore runs execute after a delay, unless the store has been restored meanwhile.
 func (c *controller) requestStore(execute func()) {
-	index, storeID := c.network.getStoreIndex(), c.store.record.StoreID
+	index, storeID := c.store.endpoint, c.store.record.StoreID
 	c.schedule(c.network.drawLatency(index, index), func() {
 		if c.store.record.StoreID == storeID {
 			execute()
@@ -121,7 +122,7 @@ func (c *controller) swapLayout(layout topology.Layout) {
 }
 
 func (c *controller) canReach(n *node) bool {
-	return n.process != nil && !n.process.isPaused() && c.network.isConnected(n.index, c.network.getStoreIndex())
+	return n.process != nil && !n.process.isPaused() && c.network.isConnected(n.index, c.store.endpoint)
 }
 
 // getLocation takes the index of the network links for the address.
@@ -152,10 +153,11 @@ func (c *controller) observeShard() planner.Shard {
 		Shard:  topology.Shard{Record: c.store.record, Layout: c.layout, Restored: c.store.isRestored, SignedRecovery: c.store.signedRecovery},
 		Health: map[string]planner.Health{}, MinAckSetSize: c.config.minAckSetSize,
 	}
+	c.addOtherStores(&view)
 	now, members := startTime.Add(c.now), c.listMembers()
 	for _, n := range members {
 		health := c.health[n.id]
-		health.IsStopped = n.process == nil && !n.isPoweredOff && c.network.isConnected(n.index, c.network.getStoreIndex())
+		health.IsStopped = n.process == nil && !n.isPoweredOff && c.network.isConnected(n.index, c.store.endpoint)
 		if health.Reachable = c.canReach(n); health.Reachable {
 			status := n.process.getNodeStatus()
 			if status.Commit > health.Status.Commit || status.CurrentAt.After(health.Status.CurrentAt) {
@@ -181,7 +183,7 @@ func (c *controller) observeShard() planner.Shard {
 func (c *controller) monitorShard() {
 	c.schedule(c.drawDuration(monitorInterval, 2*monitorInterval), c.monitorShard)
 	view := c.observeShard()
-	if !view.IsStoreCurrent() || !view.Layout.HasSlots() {
+	if group, isKnown := planner.FindGroupInCharge([]planner.Shard{view}); !view.IsStoreCurrent() || !view.Layout.HasSlots() || isKnown && group != c.store.group {
 		return
 	}
 	if layout := planner.AdmitCertificates(view); !layout.Equal(view.Layout) {
@@ -201,7 +203,7 @@ func (c *controller) monitorShard() {
 		isBeingRecovered := slices.ContainsFunc(c.operations, func(o *operation) bool { return o.storeID == storeID })
 		if storeID == view.Record.StoreID {
 			delete(layout.Unfenced, n.id)
-		} else if planner.MissedRecovery(view, n.id) && !isBeingRecovered {
+		} else if (planner.MissedRecovery(view, n.id) || view.NeedsStoreAddress(n.id)) && !isBeingRecovered {
 			c.statistics["fenced_returning_node"]++
 			c.requestAdoption(n, planner.BuildAdoption(view, n.id))
 		}
@@ -215,7 +217,7 @@ func (c *controller) requestAdoption(n *node, request nodeapi.AdoptStoreRequest)
 	if p == nil {
 		return
 	}
-	p.schedule(c.network.drawLatency(c.network.getStoreIndex(), n.index), func() {
+	p.schedule(c.network.drawLatency(c.store.endpoint, n.index), func() {
 		if p.offerRecovery(request.SignedRecovery); request.NeedsRestart(p.directory.State()) {
 			p.syncAndStop(lifecycle.RestartForAdoption(request.StoreID, request.Origin, p.getLocation().NewIncarnation(nil, c.random.Uint64()), p.replica.GetStatus()))
 		} else {

@@ -54,7 +54,7 @@ func (c *controller) startRecovery(request adminapi.Request) {
 		m.recoveryCount++
 		m.request.ID = fmt.Sprintf("recovery-%03d", m.recoveryCount)
 		m.operation = m.startOperation(m.request, adminapi.Step{Recovery: &plans[index].Report, Forks: m.listKnownForks()})
-		m.operation.storeID, m.operation.group = m.request.ID, members
+		m.operation.storeID, m.operation.group = m.allocateStoreID(m.request), members
 	}
 	for _, m := range members {
 		m.recoverShard(m.operation)
@@ -190,7 +190,9 @@ func (c *controller) storeGroup(members []*groupMember) {
 			plan, description := group[index].plan, planner.DescribeRecovery(group[index].Shard, group[index].plan)
 			m.tracef("operator", "%s", strings.Join(description, "; "))
 			m.generation = plan.Record.Epoch.Generation()
+			m.checker.selectParentBranch(m.controller, plan)
 			m.checker.recordRecovery(plan.Record.Epoch, group[index].survivorEnds, plan.Report, description, len(m.request.ConfirmStopped) > 0)
+			m.checker.recordDescent(group[index].Shard)
 			m.writePlan(plan)
 		}
 	})
@@ -210,7 +212,7 @@ func (c *controller) storeRebuild(o *operation, plan planner.RecoveryPlan) {
 }
 
 func (c *controller) writePlan(plan planner.RecoveryPlan) {
-	s := &c.store
+	s := c.store
 	s.resetEvidence(plan, plan.Record.StoreID)
 	s.signedRecovery, c.checker.highestRecoveryEpoch = mustSign(signer.SignRecovery(0, plan.Record)), max(c.checker.highestRecoveryEpoch, plan.Record.Epoch)
 	s.writeRecord(plan.Record)

@@ -19,7 +19,7 @@ const (
 )
 
 // network holds the state of the directed links between endpoints: the nodes,
-// by index, and then the store.
+// by index, and then the stores.
 type network struct {
 	*simulation
 	// cutUntil is the time until which a link drops everything, by sender and receiver.
@@ -34,7 +34,7 @@ type network struct {
 }
 
 func newNetwork(s *simulation) network {
-	cutUntil := make([][]time.Duration, len(s.nodes)+1)
+	cutUntil := make([][]time.Duration, len(s.nodes)+1+len(s.standbyStores))
 	for index := range cutUntil {
 		cutUntil[index] = make([]time.Duration, len(cutUntil))
 	}
@@ -72,7 +72,7 @@ func (n *network) drawLatency(from, to int) time.Duration {
 }
 
 func (n *network) getRegion(index int) string {
-	if index == n.getStoreIndex() {
+	if index >= n.getStoreIndex() {
 		return homeRegion
 	}
 	return n.nodes[index].region

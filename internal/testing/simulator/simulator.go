@@ -75,9 +75,11 @@ type simulation struct {
 	clones  []*node
 	network network
 	store   store
-	clients clients
-	checker checker
-	// controller is nil while the operator edits the plan directly.
+	// standbyStores holds the stores of the other controller groups.
+	standbyStores []*store
+	clients       clients
+	checker       checker
+	// controller is nil while the operator edits the plan directly. Among several groups, it is that of the last recovery.
 	controller *controller
 
 	// observeEvent, if not nil, sees each protocol event. It must not call a Replica.

@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/rebuild"
 )
 
@@ -90,7 +91,7 @@ func (p *process) canFetchFrom(donor *process) bool {
 		return false
 	}
 	if donor.simulation == p.simulation {
-		return true
+		return lineage.MayFeed(donor.directory.State(), p.getOriginEpoch())
 	}
 	p.statistics["snapshot_of_source"]++
 	return p.findSource() == donor.simulation

@@ -16,6 +16,10 @@ type store struct {
 	*simulation
 	storeContents
 	plan shard.Plan
+	// group names the controllers that have the store, owner is their leader, and endpoint is their index in the network.
+	group    string
+	owner    *controller
+	endpoint int
 	// isRestored is true from a restore until its recovery has written a
 	// record, and isRecordAbsent during that recovery (S3).
 	isRestored, isRecordAbsent bool
@@ -42,7 +46,7 @@ type storeContents struct {
 func newStore(s *simulation, plan shard.Plan) store {
 	record := shard.Record{Revision: 1, StoreID: "store", Configuration: durability.Configuration{Rule: plan.Rule}}
 	contents := storeContents{revision: 1, record: record, boots: make([]shard.BootRecord, len(s.nodes))}
-	return store{simulation: s, storeContents: contents, plan: plan}
+	return store{simulation: s, storeContents: contents, plan: plan, endpoint: len(s.nodes)}
 }
 
 func (s *store) writeRecord(record shard.Record) {
@@ -79,6 +83,16 @@ func (s *store) notifyWatchers() {
 	}
 }
 
+// getStore returns the store of the controller group that the node's disk names.
+func (p *process) getStore() *store {
+	for _, standby := range p.standbyStores {
+		if standby.group == shard.GetControllerGroup(p.directory.State().StoreID) {
+			return standby
+		}
+	}
+	return &p.store
+}
+
 // watchStore delivers the plan and the record as they are after some delay.
 func (p *process) watchStore() {
 	if p.isWatchDue {
@@ -87,11 +101,12 @@ func (p *process) watchStore() {
 	p.isWatchDue = true
 	var deliver func()
 	deliver = func() {
-		isAnswered := p.network.isConnected(p.index, p.network.getStoreIndex()) && !p.store.isRecordAbsent
-		isReadable := isAnswered && p.hasStoreAccess() && !p.store.isRestored
+		s := p.getStore()
+		isAnswered := p.network.isConnected(p.index, s.endpoint) && !s.isRecordAbsent
+		isReadable := isAnswered && s.admits(p.id) && !s.isRestored
 		if isReadable {
-			p.evidence.Record = p.store.record
-			p.offerRecovery(p.store.signedRecovery)
+			p.evidence.Record = s.record
+			p.offerRecovery(s.signedRecovery)
 			p.replica.HandleEvidence(p.evidence)
 		}
 		if p.isWatchDue = !isAnswered || p.controller != nil && (!isReadable || !p.offerStoreView()); p.isWatchDue {
@@ -100,36 +115,36 @@ func (p *process) watchStore() {
 		if p.isWatchDue || p.controller != nil {
 			return
 		}
-		if !p.store.isRestored { // A real node keeps the plan of its own store until a recovery.
-			p.store.plan.StoreID = p.store.record.StoreID
+		if !s.isRestored { // A real node keeps the plan of its own store until a recovery.
+			s.plan.StoreID = s.record.StoreID
 		}
-		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
-		p.replica.HandlePlan(p.store.plan)
-		p.replica.HandleRecord(p.store.record)
+		p.savedPlan, p.savedRecord = s.plan, s.record
+		p.replica.HandlePlan(s.plan)
+		p.replica.HandleRecord(s.record)
 	}
-	p.schedule(p.network.drawLatency(p.network.getStoreIndex(), p.index), deliver)
+	p.schedule(p.network.drawLatency(p.getStore().endpoint, p.index), deliver)
 }
 
 // requestStore runs execute at the store, and then the function that it
 // returns, if any, at the process. A request is bound to the store that its
 // sender knew.
-func (p *process) requestStore(execute func() (reply func())) {
-	storeIndex := p.network.getStoreIndex()
-	p.network.transmit(p.index, storeIndex, func() {
-		if p.store.isRecordAbsent || !p.hasStoreAccess() {
+func (p *process) requestStore(execute func(*store) (reply func())) {
+	s := p.getStore()
+	p.network.transmit(p.index, s.endpoint, func() {
+		if s.isRecordAbsent || !s.admits(p.id) {
 			return
 		}
-		if reply := execute(); reply != nil {
-			p.network.transmit(storeIndex, p.index, func() { p.step(reply) })
+		if reply := execute(s); reply != nil {
+			p.network.transmit(s.endpoint, p.index, func() { p.step(reply) })
 		}
 	})
 }
 
 // ReadBoot implements protocol.Effects.
 func (p *process) ReadBoot() {
-	p.requestStore(func() func() {
-		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id], Marks: p.store.marks}
-		expectedMarks := p.store.expectedMarks
+	p.requestStore(func(s *store) func() {
+		view := shard.BootView{Record: s.record, Boot: s.boots[p.index], Watermark: s.watermarks[p.id], Marks: s.marks}
+		expectedMarks := s.expectedMarks
 		return func() {
 			if p.lastBooted == p {
 				p.answeredMarks = slices.Concat(p.answeredMarks, view.Marks.Marks, expectedMarks)
@@ -141,11 +156,11 @@ func (p *process) ReadBoot() {
 
 // SwapShard implements protocol.Effects.
 func (p *process) SwapShard(record shard.Record) {
-	p.requestStore(func() func() {
-		if p.store.isCurrent(record) {
-			p.store.writeRecord(record)
+	p.requestStore(func(s *store) func() {
+		if s.isCurrent(record) {
+			s.writeRecord(record)
 		}
-		current := p.store.record
+		current := s.record
 		return func() { p.replica.HandleRecord(current) }
 	})
 }
@@ -153,10 +168,10 @@ func (p *process) SwapShard(record shard.Record) {
 // RaiseMarks implements protocol.Effects.
 func (p *process) RaiseMarks(marks shard.StoredMarks) {
 	expectedMarks := p.expectedMarks
-	p.requestStore(func() func() {
-		if marks.StoreID == p.store.record.StoreID {
-			p.store.marks = shard.StoredMarks{StoreID: marks.StoreID, Marks: p.store.marks.Marks.Merge(marks.Marks)}
-			p.store.expectedMarks = p.store.expectedMarks.Merge(expectedMarks)
+	p.requestStore(func(s *store) func() {
+		if marks.StoreID == s.record.StoreID {
+			s.marks = shard.StoredMarks{StoreID: marks.StoreID, Marks: s.marks.Marks.Merge(marks.Marks)}
+			s.expectedMarks = s.expectedMarks.Merge(expectedMarks)
 		}
 		return nil
 	})

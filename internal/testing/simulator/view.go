@@ -34,13 +34,13 @@ func (p *process) authorizesSubscription(c *connection) bool {
 	return p.authorizesPeer(c.subscriber.ID, c.mode != tree.ModeCommitted)
 }
 
-func (n *node) hasStoreAccess() bool {
-	return n.controller == nil || !n.controller.hasAccessControl || n.controller.isMember(n.id)
+func (s *store) admits(id string) bool {
+	return s.owner == nil || !s.owner.hasAccessControl || s.owner.isMember(id)
 }
 
 // offerStoreView reports whether the node, under a controller, has taken the store's present view or has ignored it for good (S3).
 func (p *process) offerStoreView() bool {
-	c := p.controller
+	c := p.getStore().owner
 	view := topology.Shard{Record: c.store.record, Layout: c.layout, SignedLayout: c.signedLayout}.BuildView()
 	isTaken := p.viewFilter.OfferStoreView(view, p.directory.State())
 	if isTaken {
@@ -65,7 +65,7 @@ func (p *process) watchPeerViews(sampleIndex int) {
 			view.Plan.LayoutRevision += p.store.revision
 		}
 		if p.viewFilter.OfferPeerView(p.id, n.id, view, verifier) {
-			if p.statistics["peer_view"]++; p.viewFilter.GetView().Plan.LayoutRevision > p.controller.highestRevision {
+			if p.statistics["peer_view"]++; p.viewFilter.GetView().Plan.LayoutRevision > p.checker.highestLayoutRevision {
 				p.failf("G6", "node=%s follows layout_revision=%d of node=%s, which no controller has written", p.id, view.Plan.LayoutRevision, n.id)
 			}
 			p.applyView()
