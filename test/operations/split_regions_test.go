@@ -3,12 +3,15 @@
 package operations
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -37,8 +40,8 @@ func TestRegionFailoverImposesForkThatOnlyLostNodesKnow(t *testing.T) {
 	h.writeKey(laterKey)
 
 	h.check(h.StartProcesses("home"))
-	for shard := range 2 {
-		h.waitForShard(shard, func(status adminapi.ShardStatus) bool { return status.Healthy })
+	for shardID := range 2 {
+		h.waitForShard(shardID, func(status adminapi.ShardStatus) bool { return status.Healthy })
 	}
 	h.run("move-region home")
 	h.run("recover-store --region home")
@@ -57,5 +60,31 @@ func TestSplitRunsUnderStandbyControllers(t *testing.T) {
 	h.waitForFreeSpares(len(h.Config.SpareNodes))
 	h.run("split-shard 0 --slots 8192-16383 --timeout 2m")
 	h.expectPrimaries("east", "standby1")
+	h.expectKey(highKey)
+}
+
+// The home region is lost with the store while the new shard's nodes in east are empty.
+func TestRegionFailoverCancelsSplitOnlyOnceRegionProvesEmpty(t *testing.T) {
+	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
+	h.writeKey(highKey)
+	h.run("verify")
+	emptyIDs := []string{"east-a-spare1-1", "east-a-spare2-1", "east-b-spare1-1", "east-b-spare2-1"}
+	h.check(h.Partition(emptyIDs, []string{devcluster.TargetNodes}))
+	h.run("split-shard 0 --slots 8192-16383 --no-wait")
+	for _, id := range append([]string{"s0-reader1"}, emptyIDs...) {
+		h.waitForNode(id, "knows the split", func(status nodeapi.NodeStatus) bool { return len(status.RoutedSplits) == 1 })
+	}
+	h.check(h.Stop(emptyIDs[0], "west-a-spare1-1"))
+	h.check(h.PowerLoss("home"))
+	const failover = failoverToEast + ",east-a-spare1,west-a-spare1"
+	h.waitForTexts(func() (string, error) {
+		output, err := h.try(failover + " --dry-run")
+		return fmt.Sprint(output, err), nil
+	}, "may have taken slots from it")
+	h.expectRefusal(failover, "may have taken slots from it")
+	h.check(h.StartProcesses(emptyIDs[0]))
+	h.waitForNode(emptyIDs[0], "has booted", func(status nodeapi.NodeStatus) bool { return status.State != shard.StateStarting })
+	h.run(failover, "cancel the unfinished split")
+	h.expectSlots("0-16383")
 	h.expectKey(highKey)
 }

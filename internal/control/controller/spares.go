@@ -148,8 +148,14 @@ func (c *controller) completeShards(shards []planner.Shard) []planner.Shard {
 		delete(others, shard.ID)
 	}
 	complete := slices.Clone(shards)
+	isSplitSide := make(map[int]bool)
+	for id, stored := range c.fleet.getEvery() {
+		if stored.Layout.HasSplitSteps() {
+			isSplitSide[id], isSplitSide[stored.Layout.Split.Source] = true, true
+		}
+	}
 	for id, stored := range others {
-		if state := stored.Layout.Split; state.IsUnfinished() {
+		if isSplitSide[id] {
 			complete = append(complete, c.observer.recall(fleet{id: stored})...)
 		} else {
 			complete = append(complete, planner.Shard{ID: id, Shard: stored})
