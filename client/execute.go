@@ -43,6 +43,7 @@ func (r *request) addCommand(command []string) {
 		flags := commandspec.GetFlags(command[0])
 		r.VerifiesFraming = flags&commandspec.FlagElementRange != 0
 		r.IsWrite, r.IsIdempotent = r.IsWrite || flags&commandspec.FlagWrite != 0, true
+		r.HasRequestID = command[0] == "ATOMIC" || command[0] == "IDEMPOTENT"
 		r.slot, r.hasKey = hashslot.Compute([]byte(command[1])), true
 		r.SetSlot(r.slot)
 		r.AppendStrings(command...)

@@ -1,13 +1,13 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -53,10 +53,7 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 }
 
 // isPending reports whether the reply is an array that starts with "pending".
-func (r *request) isPending() bool {
-	_, elements, _ := bytes.Cut(r.Reply, []byte("\r\n"))
-	return bytes.HasPrefix(elements, []byte("$7\r\npending\r\n"))
-}
+func (r *request) isPending() bool { return resp.IsPending(r.Reply) }
 
 // takeResult replaces a pending reply. An error that is not stored says nothing about the payment, which stays pending.
 func (r *request) takeResult(repetition *request) {

@@ -121,8 +121,9 @@ func Classify(message string) Outcome {
 	if IsDecline(message) {
 		return OutcomeFinal
 	}
-	if abort, isAbort := ParseAbort(message); isAbort {
-		return abort.Code.Outcome()
+	// The transaction has run, so its command's code says nothing about a retry, unless that follows from a stored result.
+	if abort, isAbort := ParseAbort(message); isAbort && abort.Code.Outcome() == OutcomeFinal {
+		return OutcomeFinal
 	}
 	return Parse(message).Outcome()
 }

@@ -95,7 +95,7 @@ func (c *Call) IsIdempotent() bool {
 	if c.spec == execSpec && c.IsWrite() {
 		return len(c.watches) == 0 && !slices.ContainsFunc(c.queued, func(call *Call) bool { return !call.IsIdempotent() })
 	}
-	return !c.IsWrite() || c.spec.Flags&commandspec.FlagRepeatable != 0 || c.hasRequestID()
+	return !c.IsWrite() || c.spec.Flags&commandspec.FlagRepeatable != 0 || c.HasRequestID()
 }
 
 // MayBeResent reports whether the call is a write whose repetition by a library changes nothing. The

@@ -120,6 +120,8 @@ type primaryState struct {
 	splits   splitState
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
+	// storedRefusal is the result of GetStoredRefusal.
+	storedRefusal error
 	// These are the cursors of listNextElements.
 	blockedCursor, waitingCursor, displacedCursor, busyAccountCursor []byte
 	ledgerClock                                                      ledgerClockCache
@@ -139,7 +141,7 @@ func NewInterpreter(settings Settings) *Interpreter {
 // the caller must discard the reply.
 func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transaction Transaction, reply *resp.Writer) error {
 	e := i.begin(transaction, reply)
-	e.isRestricted, e.precomputation = call.isRestricted, precomputation
+	e.isRestricted, e.precomputation, i.state.storedRefusal = call.isRestricted, precomputation, nil
 	precomputation.resetUse()
 	err := e.checkFence(call)
 	if err == nil {

@@ -141,14 +141,16 @@ func runNumbered(e *execution, call *Call) error {
 	case session.id != request.sessionID || session.owner != 0 && session.owner != call.account:
 		return newReplyError("NOSESSION session_id=%d is unknown or was evicted; this attempt did nothing", request.sessionID)
 	case request.number <= session.lastNumber:
-		return e.replayNumbered(request)
+		return e.replayNumbered(call)
 	}
 	const recordOverhead = 128
 	if err := e.reserveWriteSize(recordOverhead); err != nil {
 		return err
 	}
 	offset := len(e.reply.Buffer)
-	if err := e.runHandler(runPermitted, call); err != nil {
+	if err := e.runHandler(runPermitted, call); IsPaymentRefusal(err) && !e.precomputation.isRecording() {
+		e.storeRefusal(err, offset)
+	} else if err != nil {
 		return err
 	}
 	e.putReply(request, e.reply.Buffer[offset:], call.MayAddData())
@@ -172,7 +174,9 @@ func (e *execution) putReply(request requestNumber, reply []byte, mayAddData boo
 	e.transaction.PutElement(request.appendReplyKey(e.elementKeyBuffer[:0]), record)
 }
 
-func (e *execution) replayNumbered(request requestNumber) error {
+// replayNumbered leaves a reply that was provisional, or too large, to the record of the payment or request id, which has the present one.
+func (e *execution) replayNumbered(call *Call) error {
+	request := call.number
 	record, _, err := e.reader.GetElement(request.appendReplyKey(e.elementKeyBuffer[:0]), e.readBuffer[:0])
 	input := decoder{remaining: record}
 	switch {
@@ -180,6 +184,8 @@ func (e *execution) replayNumbered(request requestNumber) error {
 		return err
 	case input.readUvarint() != request.number:
 		return newReplyError("NOSESSION session_id=%d has reached number=%d and has no reply for it; this attempt did nothing", request.sessionID, request.number)
+	case len(input.remaining) == 0 && call.HasRequestID(), (call.IsPayment() || call.spec == atomicSpec) && resp.IsPending(input.remaining):
+		return runPermitted(e, call)
 	case len(input.remaining) == 0:
 		return replyError("EXECUTED the request was executed, but its reply was too large to store")
 	}

@@ -48,7 +48,7 @@ func (c *Call) checkIdentity() error {
 		return errWatchForbidden
 	case c.spec == execSpec && c.hasQueuedWrite():
 		return errMultiForbidden
-	case c.spec.Flags&commandspec.FlagWrite == 0, c.spec.Flags&(commandspec.FlagPayment|commandspec.FlagRepeatable|commandspec.FlagCreatesString|commandspec.FlagEditsString|commandspec.FlagSession) != 0, c.hasRequestID():
+	case c.spec.Flags&commandspec.FlagWrite == 0, c.spec.Flags&(commandspec.FlagPayment|commandspec.FlagRepeatable|commandspec.FlagCreatesString|commandspec.FlagEditsString|commandspec.FlagSession) != 0, c.HasRequestID():
 		return nil
 	default:
 		return c.newIdentityError()
@@ -57,7 +57,8 @@ func (c *Call) checkIdentity() error {
 
 func (c *Call) hasQueuedWrite() bool { return slices.ContainsFunc(c.queued, (*Call).IsWrite) }
 
-func (c *Call) hasRequestID() bool { return c.wrapper == idempotentSpec || c.spec == atomicSpec }
+// HasRequestID reports whether every result of the call, even an error, is stored under its request id.
+func (c *Call) HasRequestID() bool { return c.wrapper == idempotentSpec || c.spec == atomicSpec }
 
 func (c *Call) newIdentityError() error {
 	return newReplyError(`NOPERM '%s' has no request id, so a retry could apply it twice; `+
@@ -77,7 +78,7 @@ func (c *Call) restrict(isInAtomic bool) error {
 	switch {
 	case c.spec.Flags&commandspec.FlagEditsString != 0:
 		return newReplyError("NOPERM the payments role cannot run '%s'; keep a counter in a hash and update it in ATOMIC, %s", c.spec.Name, remedyTransfer)
-	case c.isCumulative() && !c.hasRequestID() && !isInAtomic:
+	case c.isCumulative() && !c.HasRequestID() && !isInAtomic:
 		return c.newIdentityError()
 	default:
 		return nil

@@ -40,7 +40,7 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 }
 
 func (c *Call) appendElementKeys(elementKeys [][]byte, getValue func(keyIndex int) []byte, keyIndex int) [][]byte {
-	if c.hasRequestID() && len(elementKeys) < maxPrefetchedElementCount {
+	if c.HasRequestID() && len(elementKeys) < maxPrefetchedElementCount {
 		elementKeys = append(elementKeys, c.idempotency.appendRecordKey(nil))
 	}
 	if c.spec.locateMembers == nil {

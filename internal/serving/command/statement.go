@@ -116,12 +116,17 @@ func parseBalanceAt(call *Call) error {
 	return nil
 }
 
-// GetBalanceTime returns the time of a BALANCE AT, whose reply is STALE until ReadClosedTime has reached it.
+// GetBalanceTime returns the time of a BALANCE AT, whose reply is STALE until ReadClosedTime has reached it. For a transaction it returns the latest.
 func (c *Call) GetBalanceTime() (timeMs int64, isBalanceAt bool) {
-	if c.spec != balanceAtSpec {
-		return 0, false
+	if c.spec == balanceAtSpec {
+		return resp.ParseInteger(c.operands[2])
 	}
-	return resp.ParseInteger(c.operands[2])
+	for _, queued := range c.queued {
+		if queuedMs, isFound := queued.GetBalanceTime(); isFound {
+			timeMs, isBalanceAt = max(timeMs, queuedMs), true
+		}
+	}
+	return timeMs, isBalanceAt
 }
 
 func runBalanceAt(e *execution, call *Call) error {

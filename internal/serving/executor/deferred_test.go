@@ -163,7 +163,8 @@ func TestFullDiskRefusesOnlyNewData(t *testing.T) {
 		executortest.CheckReplies(t,
 			f.execute("TRANSFER {a}p2 {a}from {a}to 1", "TRANSFER {a}p1 {a}from {a}to 1",
 				"MULTI", "DEL {a}from", "SET {a} 1", "EXEC", "IDEMPOTENT {a} 1000 id HDEL {a}hash f", "GET {a}from"),
-			"-disk_full", "[duplicate 0:1:3]", "-disk_full", "[1 0:1:5]", "9")
+			"-disk_full", "[duplicate 0:1:3]", "-disk_full", "-follows_rejection", "9")
+		executortest.CheckReplies(t, f.execute("IDEMPOTENT {a} 1000 id HDEL {a}hash f"), "[1 0:1:5]")
 	})
 }
 

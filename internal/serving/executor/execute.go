@@ -147,6 +147,11 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	}
 	replyStart := len(group.Replies.Buffer)
 	err := p.executeTransaction(group, request)
+	if refusal := p.interpreter.GetStoredRefusal(); err == nil && refusal != nil {
+		group.Replies.Buffer = group.Replies.Buffer[:replyStart]
+		group.addFailure(NewFailure(request.call, refusal))
+		return true
+	}
 	if err == nil {
 		if ticket, hasTicket := p.interpreter.GetTicket(&group.Replies); hasTicket {
 			group.Tickets = append(group.Tickets, ticket)
@@ -164,13 +169,18 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	case errors.Is(err, command.ErrFenced):
 		group.Stream.RefuseBurst()
 		group.addUnexecuted(request.call, ReasonFenced)
+	case errors.Is(err, errFollowsRejection) && group.followsRejection():
+		group.addUnexecuted(request.call, ReasonFollowsRejection)
 	case errors.Is(err, errFollowsRejection):
 		group.Stream.RefuseBurst()
 		group.addUnexecuted(request.call, ReasonFollowsRefusal)
-	case errors.As(err, new(*command.ChannelError)), errors.Is(err, command.ErrClockUnsynchronized), errors.Is(err, command.ErrImporting): // None may hold up a stream that many clients share.
+	case command.IsPaymentRefusal(err):
+		if group.Stream.numbersAfterRefusal.Load() {
+			group.Stream.RefuseWrites()
+		}
 		group.addFailure(NewFailure(request.call, err))
 	default:
-		group.Stream.RecordRejection()
+		group.Stream.RecordRejection(request.call.IsWrite())
 		group.addFailure(NewFailure(request.call, err))
 	}
 	return true
@@ -194,7 +204,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	err := p.transaction.reserveReplies()
 	if spaceErr := cmp.Or(p.ledgerClockErr, p.checkSpace()); hasWrites && isRefusedForSpace(spaceErr, request.call) {
 		err = diskFullError{spaceErr}
-	} else if hasWrites && group.burst < group.Stream.firstWritableBurst.Load() {
+	} else if (hasWrites || request.call.MayHaveUnstoredResult()) && (group.burst < group.Stream.firstWritableBurst.Load() || group.followsRejection()) {
 		err = errFollowsRejection
 	} else if size := p.getPayloadSize(precomputation) + p.interpreter.GetUnflushedSize(); size >= p.limits.payloadSize {
 		err = limitError{fmt.Errorf("its frame would have size=%d, and may have less than %d bytes", size, p.limits.payloadSize)}

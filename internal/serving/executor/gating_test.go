@@ -185,7 +185,8 @@ func TestFailedRequestLeavesNoWrite(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		replies := f.execute("SET {a} kept", "MULTI", "SET {a} undone", "HSET {a}hash field undone", "GET "+executortest.UnreadableKey, "EXEC",
 			"GET {a}", "EXISTS {a}hash", "WITHGTID {a} SET {a} next")
-		executortest.CheckReplies(t, replies, "OK", "-storage", "kept", "0", "[OK 0:1:3]")
+		executortest.CheckReplies(t, replies, "OK", "-storage", "kept", "0", "-follows_rejection")
+		executortest.CheckReplies(t, f.execute("WITHGTID {a} SET {a} next"), "[OK 0:1:3]")
 	})
 }
 

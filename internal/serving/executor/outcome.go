@@ -35,6 +35,8 @@ const (
 	ReasonOverload Reason = "overload"
 	// ReasonFollowsRefusal means that the client sent the request before it could see the refusal of an earlier one.
 	ReasonFollowsRefusal Reason = "follows_refusal"
+	// ReasonFollowsRejection is ReasonFollowsRefusal after a refusal that the application must repeat, so that no library may repeat this one first.
+	ReasonFollowsRejection Reason = "follows_rejection"
 	// ReasonFenced means that the write's fence was raised, or its deadline has passed.
 	ReasonFenced Reason = "fenced"
 	// ReasonPrecedesWrite means that a new attempt could see a later write of its stream.

@@ -32,6 +32,10 @@ func (p *pipeline) refuseQueued() {
 
 // returnOrRefuse gives group, which this node cannot execute now, back to its owner if any other node could.
 func (p *pipeline) returnOrRefuse(group *Group, reason Reason) {
+	if group.followsRejection() {
+		group.completeUnexecuted(ReasonFollowsRejection)
+		return
+	}
 	if group.FollowsRefusal() || group.precedesProposedWrite(0) || group.burst < group.Stream.firstWritableBurst.Load() ||
 		slices.ContainsFunc(group.requests, func(r request) bool { return r.isUncertain || r.call.UsesSession() }) {
 		p.refuseInOrder(group, reason)
@@ -124,6 +128,9 @@ func (g *Group) recordProposedWrites(count int) {
 func (g *Group) precedesProposedWrite(index int) bool {
 	return g.firstIndex+int64(index) < g.Stream.lastProposedIndex.Load() && !g.Stream.IsResumable()
 }
+
+// followsRejection reports whether a stream that is not resumable had received the group at its last RecordRejection.
+func (g *Group) followsRejection() bool { return g.burst < g.Stream.firstBurstAfterRejection.Load() }
 
 // stop completes every group, and makes Submit refuse from now on.
 func (p *pipeline) stop() {

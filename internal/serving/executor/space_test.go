@@ -11,6 +11,7 @@ func TestExhaustedDiskRefusesRemovals(t *testing.T) {
 		f.execute("MSET {a}from 10 {a}to 0", "TRANSFER {a}p {a}from {a}to 1")
 		f.executor.checkSpace = func() error { return ErrNoSpaceForRemovals }
 		executortest.CheckReplies(t, f.execute("DEL {a}p", "MULTI", "DEL {a}p", "EXEC", "DEL {a}absent", "TRANSFER {a}p {a}from {a}to 1"),
-			"-disk_full", "-disk_full", "0", "[duplicate 0:1:3]")
+			"-disk_full", "-disk_full", "-follows_rejection", "[duplicate 0:1:3]")
+		executortest.CheckReplies(t, f.execute("DEL {a}absent"), "0")
 	})
 }

@@ -18,6 +18,10 @@ type Stream struct {
 	KnowsPeer func(nodeID string) bool
 
 	burst, firstAcceptedBurst, firstWritableBurst atomic.Uint64
+	// firstBurstAfterRejection replaces firstWritableBurst at a rejection, unless the stream is resumable.
+	firstBurstAfterRejection atomic.Uint64
+	// numbersAfterRefusal is set by ExpectNumbering.
+	numbersAfterRefusal atomic.Bool
 	// suspensionCount counts the groups between ReasonOtherPrimary and EndSuspension.
 	suspensionCount atomic.Int32
 	// isResumable is set by Resume.
@@ -65,13 +69,22 @@ func (s *Stream) SetAwaitingInput(isAwaiting bool) { s.mayHaveUnreadInput.Store(
 // IsResumable reports whether the client has sent CASCADE.RESUME, and so repeats only the requests that were refused.
 func (s *Stream) IsResumable() bool { return s.isResumable.Load() }
 
-// RecordRejection keeps the rest of a resumable stream's burst from writing, after a request has failed
-// for a transient cause. If that reply is lost, the client's retry must still precede the later requests.
-func (s *Stream) RecordRejection() {
+// RecordRejection keeps the rest of the burst from writing, after a request has failed for a lack of resources. The retry of a
+// write must precede the later requests. So must that of a read on a resumable stream, whose client repeats it if the reply is lost.
+func (s *Stream) RecordRejection(isWrite bool) {
 	if s.isResumable.Load() {
 		s.RefuseWrites()
+	} else if isWrite {
+		raiseTo(&s.firstBurstAfterRejection, s.burst.Load()+1)
 	}
 }
+
+// ExpectNumbering records that the client of a resumable stream numbers its writes once one has got a command.IsPaymentRefusal.
+// Only the first such refusal is then unstored, so it may hold up the later writes although many clients share the stream.
+func (s *Stream) ExpectNumbering() { s.numbersAfterRefusal.Store(true) }
+
+// GetBurst returns the number of the burst that the stream is receiving.
+func (s *Stream) GetBurst() uint64 { return s.burst.Load() }
 
 // RefuseWrites keeps the rest of the burst from writing, on any node.
 func (s *Stream) RefuseWrites() { raiseTo(&s.firstWritableBurst, s.burst.Load()+1) }

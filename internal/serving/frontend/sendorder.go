@@ -21,8 +21,8 @@ func (r *Request) Describe(call *command.Call) {
 	r.IsWrite, r.IsIdempotent, r.VerifiesFraming = call.IsWrite(), call.IsIdempotent(), call.MayBeLarge()
 	r.SetSlot(call.Slot())
 	r.IsDataRead, r.MayBeResent, r.isPayment = !r.IsWrite, call.MayBeResent(), call.IsPayment()
-	// A retry of an idempotent transaction would repeat its reads after its writes.
-	r.RecordsReply = r.IsWrite && call.Name() == "exec"
+	// A retry of an idempotent transaction would repeat its reads after its writes, and one without a stored result would see later writes.
+	r.RecordsReply, r.HasRequestID = r.IsWrite && call.Name() == "exec" || r.IsIdempotent && call.MayHaveUnstoredResult(), call.HasRequestID()
 }
 
 // QualifyReply replaces an UNAVAILABLE that the application would also apply to an earlier attempt of its library.

@@ -53,6 +53,7 @@ func (o *operation) DeliverReplies(queue *eventloop.SendQueue) {
 		tracepoint.Record(tracepoint.GatewayReplied, token.Shard, token.Sequence, time.Now(), "")
 		tracepoint.Record(tracepoint.GatewayReceived, token.Shard, token.Sequence, o.receivedAt, "")
 	}
+	o.RecordDelivery()
 	queue.Account.Add(-o.size)
 	queue.Append(o.Reply)
 }

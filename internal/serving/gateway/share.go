@@ -93,9 +93,6 @@ func (p *pipeline) refuseUnsentLocked(refused *operation) {
 	if reply == nil {
 		return
 	}
-	if state.batch.overloadedAt.IsZero() {
-		state.batch.overloadedAt = refused.receivedAt
-	}
 	for _, unsent := range state.unsent {
 		if !unsent.isFinished {
 			unsent.RefuseForOverload(reply)

@@ -44,6 +44,8 @@ type Client struct {
 	AcceptsDeferred bool
 	// FollowsSplits is set by CLIENT CAPA splits.
 	FollowsSplits bool
+	// NumbersAfterRefusal is set by CLIENT CAPA numbering.
+	NumbersAfterRefusal bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -188,6 +190,7 @@ func (c *Client) RunClient(operands [][]byte) {
 			c.AcceptsRedirect = c.AcceptsRedirect || isKeyword(name, "redirect")
 			c.AcceptsDeferred = c.AcceptsDeferred || isKeyword(name, "deferred")
 			c.FollowsSplits = c.FollowsSplits || isKeyword(name, "splits")
+			c.NumbersAfterRefusal = c.NumbersAfterRefusal || isKeyword(name, "numbering")
 		}
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode nothing is cached before

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -11,6 +12,11 @@ import (
 type Batch struct {
 	requestCount int
 	firstSkipped atomic.Pointer[skippedRequest]
+	// origin is nil unless the batch is from Continue. Only an origin has a firstRejection.
+	origin         *Batch
+	firstRejection atomic.Pointer[rejection]
+	// deliveredAt is nil until RecordDelivery of a request that IsSkipped.
+	deliveredAt atomic.Pointer[time.Time]
 }
 
 type skippedRequest struct {
@@ -21,6 +27,11 @@ type skippedRequest struct {
 	// uncertainReply is its form for a write with an identity.
 	overloadReply, uncertainReply []byte
 }
+
+// Continue returns the sender's next batch, to which a rejection in b extends, but no skip.
+func (b *Batch) Continue() *Batch { return &Batch{requestCount: b.requestCount, origin: b.getOrigin()} }
+
+func (b *Batch) getOrigin() *Batch { return cmp.Or(b.origin, b) }
 
 // Add makes request the last of the batch. Call it before Stream.Submit.
 func (b *Batch) Add(request *Request) {
@@ -66,3 +77,16 @@ func (r *Request) IsSkipped() bool {
 	skipped := r.batch.firstSkipped.Load()
 	return skipped != nil && skipped.index <= r.batchIndex
 }
+
+// RecordDelivery records that the reply to the request goes to the sender's client. Any goroutine may call it.
+func (r *Request) RecordDelivery() {
+	if r.IsSkipped() && r.batch.deliveredAt.Load() == nil {
+		r.batch.deliveredAt.Store(new(time.Now()))
+	}
+	if found := r.findRejection(); found != nil && found.deliveredAt.Load() == nil {
+		found.deliveredAt.Store(new(time.Now()))
+	}
+}
+
+// GetSkipDeliveryTime returns from when the client can know that a request was skipped, or nil if it cannot yet.
+func (b *Batch) GetSkipDeliveryTime() *time.Time { return b.deliveredAt.Load() }

@@ -134,7 +134,7 @@ func (d *Dialer) connectWithClock(ctx context.Context, address string, identity 
 	sentAt := time.Now()
 	// A node without room for a client closes the connection, so only a rejection leaves all
 	// replies. A node that refuses CLIENT CAPA predates forwarding.
-	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, append([]string{"CLIENT", "CAPA", "redirect", "splits"}, capabilities...), []string{"INFO", "cluster"}, formatDeadline(0))
+	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, append([]string{"CLIENT", "CAPA", "redirect", "splits", "numbering"}, capabilities...), []string{"INFO", "cluster"}, formatDeadline(0))
 	switch {
 	case err != nil:
 	case ParseErrorCode(replies[0]) != "":

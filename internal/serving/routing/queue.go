@@ -79,6 +79,8 @@ type queue struct {
 	session *session
 	// deferred holds the requests that have a provisional reply, until the final one arrives or is given up on.
 	deferred map[deferralKey]*Request
+	// Writes are numbered before storesRefusalsUntil.
+	storesRefusalsUntil time.Time
 	// lastError ended the last attempt, and is nil once a request has succeeded since.
 	lastError error
 }
@@ -241,6 +243,8 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 	hasSucceeded = q.attempt != nil && q.attempt.hasSucceeded
 	if errors.Is(cause, errFenced) {
 		q.renewRequestsLocked()
+	} else if errors.Is(cause, errUnstoredRefusal) {
+		q.releaseUnusedNumbersLocked()
 	}
 	if q.attempt != nil && q.attempt.overloadReply != nil {
 		finished = q.refuseUnsentLocked()
@@ -290,6 +294,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	for a.measureSilence(now, q.leaseFloor.getLatency()); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
 		request := q.requests[a.sentCount]
 		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration())
+		request.storesRefusal = request.IsWrite && request.IsIdempotent && now.Before(q.storesRefusalsUntil)
 		switch {
 		case request.isFinished:
 		case request.GetOverloadReply() != nil:
@@ -298,6 +303,10 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 			}
 		case request.IsSkipped():
 			abandonRequest(request, "an earlier request of its batch was not sent")
+		case request.IsWrite && request.IsRejected():
+			if request.recordReply(request.findRejection().reply); !request.deferCompletionLocked() {
+				aborted = append(aborted, request)
+			}
 		case !leaseEnd.IsZero() && (!now.Before(leaseEnd) || request.lacksTime(now)):
 			abandonRequest(request, "its timeout expired before a primary could take it")
 		case !request.isInternal && (a.fenceRequest == nil || a.fenceRequest.fencingToken < fencingToken):
@@ -390,6 +399,7 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 	if request.readsClock { // It precedes the writes, so it measures the link and the wait behind earlier requests.
 		q.leaseFloor.recordLatency(request.sentAt)
 	}
+	q.recordRefusalLocked(request, reply)
 	isRenumbered := q.updateSessionLocked(request, reply)
 	if q.updateAttemptLocked(request, reply); !request.isFinished && !isRenumbered {
 		// The fence stops earlier attempts. Had one executed, this one would need no space,

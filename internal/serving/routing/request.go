@@ -16,6 +16,8 @@ type Request struct {
 	// IsIdempotent marks a write that has no second effect. Any other write is numbered in
 	// the stream's session, or ends as UNCERTAIN at a failure if the shard has no sessions yet.
 	IsIdempotent bool
+	// HasRequestID marks an idempotent write whose abort is stored, so that it is the result of every attempt.
+	HasRequestID bool
 	// RecordsReply numbers a read or an idempotent write too, so that a retry gets the first reply.
 	RecordsReply bool
 	// VerifiesFraming marks a reply whose announced length comes from stored data. An ECHO follows
@@ -58,7 +60,9 @@ type Request struct {
 	// completion is set if OnComplete waits for the end of a lease.
 	completion              *time.Timer
 	isAbandoned, readsClock bool
-	deferral                deferral
+	// storesRefusal numbers a write that is sent soon after the refusal of a payment.
+	storesRefusal bool
+	deferral      deferral
 	// batch is nil unless Batch.Add has set it.
 	batch      *Batch
 	batchIndex int
@@ -109,10 +113,10 @@ func (r *Request) CloneRead() *Request {
 // needsNumber excludes a write that may have executed without one. Storing the number would make
 // its retry need space, and DISKFULL would then deny the first execution.
 func (r *Request) needsNumber() bool {
-	if r.number.session != nil || r.IsWrite && r.MayHaveExecuted {
+	if r.number.session != nil || r.IsWrite && r.MayHaveExecuted && !r.storesRefusal {
 		return false
 	}
-	return r.RecordsReply || r.IsWrite && !r.IsIdempotent
+	return r.storesRefusal || r.RecordsReply || r.IsWrite && !r.IsIdempotent
 }
 
 func (r *Request) isRepeatable() bool { return !r.IsWrite || r.IsIdempotent || r.number.session != nil }
@@ -120,7 +124,7 @@ func (r *Request) isRepeatable() bool { return !r.IsWrite || r.IsIdempotent || r
 // recordReply is the retry policy. It finishes the request unless reply calls for a retry.
 func (r *Request) recordReply(reply []byte) {
 	switch outcome := classifyReply(reply); {
-	case r.isInternal || outcome == errorcode.OutcomeFinal:
+	case r.isInternal || outcome == errorcode.OutcomeFinal || r.HasRequestID && isAbort(reply):
 		r.finish(reply)
 	case outcome == errorcode.OutcomeRetryable:
 	case outcome == errorcode.OutcomeUnknown:
@@ -140,6 +144,11 @@ func classifyReply(reply []byte) errorcode.Outcome {
 		return errorcode.OutcomeFinal
 	}
 	return errorcode.Classify(getErrorMessage(reply))
+}
+
+func isAbort(reply []byte) bool {
+	_, isFound := errorcode.ParseAbort(getErrorMessage(reply))
+	return isFound
 }
 
 func (r *Request) recordUnknownOutcome() {

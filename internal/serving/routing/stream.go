@@ -220,7 +220,7 @@ func (s *Stream) run() {
 
 // keepsLink reports whether an attempt that has ended with cause has left the link and its primary working.
 func keepsLink(cause error) bool {
-	return errors.Is(cause, errFenced) || errors.Is(cause, errOverloaded)
+	return errors.Is(cause, errFenced) || errors.Is(cause, errOverloaded) || errors.Is(cause, errUnstoredRefusal)
 }
 
 // runAttempt sends requests to the primary of route until that fails, refuses one or is replaced.

@@ -76,7 +76,9 @@ func bindSession(run func(*session, [][]byte)) func(*connection, [][]byte) {
 
 func runResume(c *connection, _ [][]byte) {
 	c.pipeline.flush()
-	c.pipeline.stream.Resume()
+	if c.pipeline.stream.Resume(); c.session.NumbersAfterRefusal {
+		c.pipeline.stream.ExpectNumbering()
+	}
 	c.markIfOutdated()
 	c.pipeline.admission.refusal = nil
 	if c.Context.Err() != nil {

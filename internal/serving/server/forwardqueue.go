@@ -127,6 +127,8 @@ func (q *forwardQueue) handleReply(request *forwardedRequest) {
 	}
 	if request.Reply == nil || request.IsSkipped() {
 		request.exchange.Stream.RefuseBurst()
+	} else if request.IsRejected() {
+		request.exchange.Stream.RecordRejection(request.IsWrite)
 	}
 	q.deliverReplies()
 	q.sendRequests()

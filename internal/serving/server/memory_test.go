@@ -112,7 +112,8 @@ func TestTransactionThatReadsTooMuchIsRefused(t *testing.T) {
 		c.send("SET {a} " + largeValue).expectReplies("OK")
 		f.Promote(3) // The new overlay lacks the value, so the executor must read storage.
 		c.send("MULTI", "INCR {a}n", "EXISTS"+strings.Repeat(" {a}", 2000), "EXEC", "INCR {a}n", "STRLEN {a}").
-			expectReplies("OK", "QUEUED", "QUEUED", "-UNCERTAIN cause=oom this attempt did nothing, and another may execute; send the request again unchanged: it reads more", "1", "262144")
+			expectReplies("OK", "QUEUED", "QUEUED", "-UNCERTAIN cause=oom this attempt did nothing, and another may execute; send the request again unchanged: it reads more", "-UNAVAILABLE An earlier write", "262144")
+		c.send("INCR {a}n").expectReplies("1")
 	})
 }
 

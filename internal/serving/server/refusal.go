@@ -24,20 +24,21 @@ var refusalUncertain = refusal{"uncertain", errorcode.Uncertain, "The write was 
 
 // refusals has no text for the reasons that come with an error.
 var refusals = map[executor.Reason]refusal{
-	executor.ReasonNoPrimary:      {"no_primary", errorcode.ClusterDown, "The shard has no primary that can commit; the request was not executed"},
-	executor.ReasonOverload:       {"overload", errorcode.TryAgain, "The primary is overloaded; the request was not executed"},
-	executor.ReasonFollowsRefusal: {"order", errorcode.TryAgain, "An earlier request of the pipeline was refused; the request was not executed"},
-	executor.ReasonOtherPrimary:   {"order", errorcode.TryAgain, "The request cannot follow the earlier ones of its connection; the request was not executed"},
-	executor.ReasonFenced:         {"order", errorcode.TryAgain, errorcode.FencedText},
-	executor.ReasonPrecedesWrite:  {"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"},
-	executor.ReasonOvertaken:      {"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"},
-	executor.ReasonDiskFull:       {label: "disk_full", code: errorcode.DiskFull},
-	executor.ReasonChannel:        {label: "channel", code: errorcode.Channel},
-	executor.ReasonClock:          {label: "clock", code: errorcode.Clock},
-	executor.ReasonImport:         {label: "import", code: errorcode.Importing},
-	executor.ReasonLimit:          {label: "read_size", code: errorcode.OutOfMemory},
-	executor.ReasonMemory:         {label: "memory", code: errorcode.OutOfMemory},
-	executor.ReasonStorage:        {label: "storage", code: errorcode.IOError},
+	executor.ReasonNoPrimary:        {"no_primary", errorcode.ClusterDown, "The shard has no primary that can commit; the request was not executed"},
+	executor.ReasonOverload:         {"overload", errorcode.TryAgain, "The primary is overloaded; the request was not executed"},
+	executor.ReasonFollowsRefusal:   {"order", errorcode.TryAgain, "An earlier request of the pipeline was refused; the request was not executed"},
+	executor.ReasonOtherPrimary:     {"order", errorcode.TryAgain, "The request cannot follow the earlier ones of its connection; the request was not executed"},
+	executor.ReasonFenced:           {"order", errorcode.TryAgain, errorcode.FencedText},
+	executor.ReasonPrecedesWrite:    {"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"},
+	executor.ReasonOvertaken:        {"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"},
+	executor.ReasonFollowsRejection: {"order", errorcode.Unavailable, "An earlier write of the pipeline was refused; the request was not executed"},
+	executor.ReasonDiskFull:         {label: "disk_full", code: errorcode.DiskFull},
+	executor.ReasonChannel:          {label: "channel", code: errorcode.Channel},
+	executor.ReasonClock:            {label: "clock", code: errorcode.Clock},
+	executor.ReasonImport:           {label: "import", code: errorcode.Importing},
+	executor.ReasonLimit:            {label: "read_size", code: errorcode.OutOfMemory},
+	executor.ReasonMemory:           {label: "memory", code: errorcode.OutOfMemory},
+	executor.ReasonStorage:          {label: "storage", code: errorcode.IOError},
 }
 
 // refuser turns the failures of one connection into replies, and remembers what they imply for its
@@ -97,7 +98,7 @@ func (r *refuser) writeFailure(replies *resp.Writer, failure executor.Failure) {
 	case failure.Err != nil:
 		reply.text = r.server.describeError(failure)
 		r.writeRefusal(replies, failure.Call, reply)
-	case failure.Reason == executor.ReasonFenced, failure.Reason == executor.ReasonOvertaken:
+	case failure.Reason == executor.ReasonFenced, failure.Reason == executor.ReasonOvertaken, failure.Reason == executor.ReasonFollowsRejection:
 		r.writeRefusal(replies, failure.Call, reply)
 	default:
 		r.writeUnexecuted(replies, failure.Call, failure.Reason)

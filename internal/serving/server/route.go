@@ -30,6 +30,9 @@ type router struct {
 	pipeline *pipeline
 	replies  *resp.Writer
 	view     nodeView
+	// redirectRoutes is nil, or has made the first redirect to another shard in the burst redirectBurst.
+	redirectRoutes *topology.Routes
+	redirectBurst  uint64
 }
 
 // nodeView is the node's state as the requests between two flushes see it. Each
@@ -102,7 +105,10 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		r.refuse("stale", errorcode.Stale, "This replica has refused a write of the connection; send SCAN to the primary, or on a new connection")
 	}
 	if err != nil {
-		r.pipeline.stream.RecordRejection()
+		if call.IsWrite() && !r.pipeline.stream.IsResumable() {
+			r.pipeline.drain() // The rejection must not extend to the earlier requests.
+		}
+		r.pipeline.stream.RecordRejection(call.IsWrite())
 		r.pipeline.refuser.writeFailure(r.replies, executor.NewFailure(call, err))
 	}
 }
@@ -186,12 +192,19 @@ func (r *router) checkSlot(call *command.Call) bool {
 	if slot == command.NoSlot {
 		return true
 	}
-	shard := routes.Slots.GetOwner(slot)
-	if shard == r.server.options.Shard {
-		return true
+	if r.redirectRoutes != nil && r.redirectBurst != r.pipeline.stream.GetBurst() {
+		r.redirectRoutes = nil
 	}
-	if r.waitForFork(routes, shard) {
+	switch own, owner := r.server.options.Shard, routes.Slots.GetOwner(slot); {
+	case owner == own && (r.redirectRoutes == nil || r.redirectRoutes.Slots.GetOwner(slot) == own):
+		return true
+	case owner == own: // The slot has arrived within the burst, and call must not overtake a redirected request.
+		routes = r.redirectRoutes
+	case r.redirectRoutes != nil:
+	case r.waitForFork(routes, owner):
 		return r.checkSlot(call)
+	default:
+		r.redirectRoutes, r.redirectBurst = routes, r.pipeline.stream.GetBurst()
 	}
 	r.pipeline.refuser.writeMoved(r.replies, call, routes)
 	return false

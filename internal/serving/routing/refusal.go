@@ -1,0 +1,82 @@
+package routing
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/model/errorcode"
+)
+
+// This file keeps the order around a write that a working primary has refused without storing a result.
+//
+// A lack of space, memory or a readable disk is a rejection. The caller repeats that write, so the later writes of its
+// batch get the same refusal. A channel, the clock or an import refuses one payment, and the later writes run. They must
+// not do so before the refusal is stored or has arrived, or the retry after a lost reply could execute behind them.
+
+// refusalStorageDuration is how long a stream numbers all writes after the refusal of a payment.
+// The node stores the refusal of a numbered one. Any other makes it refuse the rest of the attempt's writes.
+const refusalStorageDuration = 10 * time.Second
+
+// errUnstoredRefusal ends an attempt without a failure of the primary.
+var errUnstoredRefusal = errors.New("the primary has refused a payment that has no number")
+
+// rejection is the first rejected write of a batch.
+type rejection struct {
+	index int
+	// reply is the node's, for the later writes.
+	reply []byte
+	// deliveredAt is nil until Request.RecordDelivery.
+	deliveredAt atomic.Pointer[time.Time]
+}
+
+// recordRefusalLocked takes the reply to each request of the attempt.
+func (q *queue) recordRefusalLocked(request *Request, reply []byte) {
+	if !request.IsWrite {
+		return
+	}
+	switch code := ParseErrorCode(reply); code {
+	case errorcode.DiskFull, errorcode.OutOfMemory, errorcode.IOError:
+		if request.batch != nil && !request.IsRejected() {
+			reason := getErrorMessage(reply)[len(code):]
+			request.batch.getOrigin().firstRejection.Store(&rejection{index: request.batchIndex,
+				reply: EncodeError(code.Sprintf("an earlier write of the pipeline was refused:%s", reason))})
+		}
+	case errorcode.Channel, errorcode.Clock, errorcode.Importing:
+		if q.storesRefusalsUntil = time.Now().Add(refusalStorageDuration); request.number.session == nil && q.attempt.stopCause == nil {
+			q.attempt.stopCause = errUnstoredRefusal
+		}
+	}
+}
+
+// releaseUnusedNumbersLocked follows an attempt whose requests are all answered. Numbers must
+// rise in the order of the queue, and the next attempt gives some to writes that had none.
+func (q *queue) releaseUnusedNumbersLocked() {
+	for _, request := range q.requests {
+		if !request.isFinished && !request.MayHaveExecuted && request.pendingReplyCount == 0 {
+			request.number.release()
+			request.number = requestNumber{}
+		}
+	}
+}
+
+// IsRejected reports whether the request is, or follows, a write of its Batch that was rejected. Any goroutine may call it.
+func (r *Request) IsRejected() bool { return r.findRejection() != nil }
+
+func (r *Request) findRejection() *rejection {
+	if r.batch == nil {
+		return nil
+	}
+	if first := r.batch.getOrigin().firstRejection.Load(); first != nil && first.index <= r.batchIndex {
+		return first
+	}
+	return nil
+}
+
+// GetRejectionDeliveryTime returns from when the client can know that a write was rejected, or nil if none was or it cannot yet.
+func (b *Batch) GetRejectionDeliveryTime() *time.Time {
+	if first := b.getOrigin().firstRejection.Load(); first != nil {
+		return first.deliveredAt.Load()
+	}
+	return nil
+}
