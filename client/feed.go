@@ -40,10 +40,6 @@ var (
 // of JSON objects, one for each transaction, without decoding them.
 func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptions) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
-		if !slices.Contains(c.ListShards(), shard) {
-			yield(nil, fmt.Errorf("read changes of shard=%d: it owns no slots; the cluster has shard_count=%d", shard, c.ShardCount()))
-			return
-		}
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
@@ -52,7 +48,9 @@ func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptio
 		var err error
 		go func() {
 			defer close(batches)
-			err = (&feed{shard: c.getShard(shard), ChangeOptions: options}).run(ctx, batches)
+			if err = c.waitForShard(ctx, shard, options.After); err == nil {
+				err = (&feed{shard: c.getShard(shard), ChangeOptions: options}).run(ctx, batches)
+			}
 		}()
 		for lines := range batches {
 			if !yield(lines, nil) {
@@ -63,6 +61,21 @@ func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptio
 			yield(nil, fmt.Errorf("read changes of shard=%d: %w", shard, cmp.Or(context.Cause(ctx), err)))
 		}
 	}
+}
+
+// waitForShard returns an error unless shard owns slots. A feed can announce a split before the
+// client's routes have it, so a token of that shard makes it wait: up to RetryTimeout if they list the split as begun.
+func (c *Client) waitForShard(ctx context.Context, shard int, after *Token) error {
+	for startedAt := time.Now(); !slices.Contains(c.ListShards(), shard); {
+		timeout := c.options.ResponseTimeout
+		if c.cluster.IsPendingChild(shard) {
+			timeout = c.options.RetryTimeout
+		}
+		if after == nil || after.Shard != shard || time.Since(startedAt) >= min(timeout, c.options.RetryTimeout) || !wakeup.Sleep(ctx, feedRetryDelay) {
+			return fmt.Errorf("it owns no slots; the cluster has shard_count=%d", c.ShardCount())
+		}
+	}
+	return nil
 }
 
 // feed reads one shard's changes. After is its position.
@@ -128,7 +141,11 @@ func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, err
 			return changeBatch{}, err
 		}
 		if f.address == "" {
-			f.address = f.shard.chooseReplica(members)
+			candidates := slices.DeleteFunc(slices.Clone(members), func(member routing.Member) bool { return getErrorCode(failures[member.Address]) == errorcode.Purged })
+			if len(candidates) == 0 { // The last one has left the shard.
+				return changeBatch{}, checkRetained(failures, members, false)
+			}
+			f.address = f.shard.chooseReplica(candidates)
 		}
 		batch, err := f.request(ctx, f.address, arguments...)
 		switch code := getErrorCode(err); {
@@ -141,28 +158,36 @@ func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, err
 		}
 		failures[f.address] = err
 		f.shard.recordFailure(f.address)
-		if err := checkRetained(failures, len(members)); err != nil {
+		isTimedOut := time.Since(startedAt) > retryTimeout
+		if err := checkRetained(failures, members, isTimedOut); err != nil {
 			return changeBatch{}, err
 		}
-		if time.Since(startedAt) > retryTimeout || !wakeup.Sleep(ctx, feedRetryDelay) {
+		if isTimedOut || !wakeup.Sleep(ctx, feedRetryDelay) {
 			return changeBatch{}, fmt.Errorf("no replica answered within RetryTimeout=%s; address=%s: %w", retryTimeout, f.address, err)
 		}
 	}
 }
 
-// checkRetained returns ErrPurged once every member has failed, most of them
-// because they have purged the next transaction.
-func checkRetained(failures map[string]error, memberCount int) error {
-	var refusals []error
-	for _, err := range failures {
-		if getErrorCode(err) == errorcode.Purged {
-			refusals = append(refusals, err)
+// checkRetained returns ErrPurged once every member has purged the next transaction. A member that does not
+// answer may retain it, so the refusals of a majority count only if the retry isTimedOut.
+func checkRetained(failures map[string]error, members []routing.Member, isTimedOut bool) error {
+	var refusal error
+	var unknownAddresses []string
+	for _, member := range members {
+		if err := failures[member.Address]; getErrorCode(err) == errorcode.Purged {
+			refusal = err
+		} else {
+			unknownAddresses = append(unknownAddresses, member.Address)
 		}
 	}
-	if len(failures) < memberCount || 2*len(refusals) <= memberCount {
+	switch {
+	case len(unknownAddresses) == 0:
+		return fmt.Errorf("%w: %w", ErrPurged, refusal)
+	case isTimedOut && 2*len(unknownAddresses) < len(members):
+		return fmt.Errorf("%w, unless by addresses=%v, which did not answer within RetryTimeout: %w", ErrPurged, unknownAddresses, refusal)
+	default:
 		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrPurged, refusals[0])
 }
 
 func (f *feed) request(ctx context.Context, address string, arguments ...string) (batch changeBatch, err error) {

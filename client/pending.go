@@ -6,14 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/routing"
 )
 
-// pendingRetryInterval is the least time between two attempts of a pending payment.
-const pendingRetryInterval = 100 * time.Millisecond
+// The time between two attempts of a pending payment is about half of its age, within these bounds.
+// A node answers at once while a channel is stalled, so nothing else paces the payments to a dead shard.
+const (
+	pendingRetryInterval    = 100 * time.Millisecond
+	maxPendingRetryInterval = 5 * time.Second
+)
 
 // executePayments executes count commands, and repeats each one until its reply is not "pending" or the call ends.
 func (c *Client) executePayments(ctx context.Context, count int, buildCommand func(index int) []string) []request {
@@ -28,8 +31,9 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 			pendingIndexes = append(pendingIndexes, index)
 		}
 	}
-	for len(pendingIndexes) > 0 {
-		wakeup.Sleep(ctx, min(time.Until(sentAt.Add(pendingRetryInterval)), time.Until(deadline)))
+	for startedAt := sentAt; len(pendingIndexes) > 0; {
+		interval := max(pendingRetryInterval, routing.AddJitter(min(max(time.Since(startedAt)/2, pendingRetryInterval), maxPendingRetryInterval)))
+		c.sleep(ctx, min(time.Until(sentAt.Add(interval)), time.Until(deadline)))
 		if cause := c.findStopCause(ctx, deadline); cause != nil {
 			for _, index := range pendingIndexes {
 				requests[index].pendingErr = fmt.Errorf("%w: %w: %w", ErrUncertain, ErrPending, cause)
@@ -50,6 +54,15 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !requests[index].isPending() })
 	}
 	return requests
+}
+
+// sleep returns early if ctx ends or the client is closed.
+func (c *Client) sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	case <-c.lifetime.Done():
+	}
 }
 
 // isPending reports whether the reply is an array that starts with "pending".

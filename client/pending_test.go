@@ -113,3 +113,19 @@ func TestCanceledPaymentReportsItsDebit(t *testing.T) {
 		}
 	})
 }
+
+func TestPendingPaymentBacksOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxRequestCount = 40
+		handle, listRequests := replyInOrder(pendingReply)
+		client, _ := connectToFake(t, Options{}, handle)
+		if _, err := client.Transfer(t.Context(), remotePayment); !errors.Is(err, ErrPending) || len(listRequests()) > maxRequestCount {
+			t.Errorf("error=%v after request_count=%d, expected ErrPending after at most %d", err, len(listRequests()), maxRequestCount)
+		}
+		closedAt := time.Now().Add(30 * time.Second)
+		time.AfterFunc(time.Until(closedAt), client.Close)
+		if _, err := client.Transfer(t.Context(), remotePayment); !errors.Is(err, ErrClosed) || time.Since(closedAt) > 0 {
+			t.Errorf("error=%v at delay=%v after Close, expected ErrClosed at once", err, time.Since(closedAt))
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"slices"
 
 	"example.com/cascade/internal/model/commandspec"
@@ -23,8 +24,15 @@ const (
 	errDeleteForbidden replyError = "NOPERM the payments role cannot delete a string or a payment; use an account with the read_write role"
 	errMultiForbidden  replyError = "NOPERM MULTI cannot write, because a reconnect can split it; send the commands in one ATOMIC"
 	errWatchForbidden  replyError = "NOPERM 'watch' is unsafe, because a reconnect drops it; use ATOMIC with IFEQ or MEMBEREQ"
-	errWatchRefused    replyError = "EXECABORT Transaction discarded because WATCH was refused; use ATOMIC with IFEQ or MEMBEREQ"
 )
+
+// ErrWatchRefused is the reply to the EXEC that follows a WATCH of the payments role.
+const ErrWatchRefused replyError = "EXECABORT Transaction discarded because WATCH was refused; use ATOMIC with IFEQ or MEMBEREQ"
+
+// IsWatchForbidden reports whether the encoded reply refuses a WATCH of the payments role.
+func IsWatchForbidden(reply []byte) bool {
+	return bytes.HasPrefix(reply, []byte("-"+errWatchForbidden))
+}
 
 // RestrictToPayments limits call, which this session has prepared, to what the payments role may
 // do. If that is already exceeded, it returns the error reply. Execution checks the rest, which depends

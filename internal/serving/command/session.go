@@ -159,7 +159,7 @@ func (s *Session) finishTransaction(exec *Call) error {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	}
 	if hasRefusedWatch {
-		return errWatchRefused
+		return ErrWatchRefused
 	}
 	exec.queued = queued[:0]
 	for _, call := range queued {

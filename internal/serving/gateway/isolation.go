@@ -148,17 +148,27 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	return true
 }
 
-// canTakeReply reports whether the dedicated upstream to shard may read more.
+// canTakeReply reports whether the dedicated upstream to shard may read more. Without memory, a client that has taken
+// its replies must still get that of its first operation, because the replies that hold the memory wait for it.
 func (p *pipeline) canTakeReply(shard int) bool {
-	if !p.quota.IsAtLimit() {
-		return !p.memory.IsExhausted()
+	if !p.quota.IsAtLimit() && !p.memory.IsExhausted() {
+		return true
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	now := new(time.Now())
 	if p.output.HasUnsent() {
-		p.throttledAt.Store(new(time.Now()))
+		p.throttledAt.Store(now)
 		return false
 	}
-	// Replies of other shards hold the memory, and wait for the first one.
-	return len(p.operations) == 0 || p.operations[0].shard == shard
+	if len(p.operations) == 0 || p.operations[0].shard == shard {
+		return true
+	}
+	// The gateway delays this shard, which is therefore not silent.
+	p.shards[shard].repliedAt.Store(now)
+	p.upstreams.getShard(shard).lender.answeredAt.Store(now)
+	if first := p.operations[0]; first.state.awaitsLoan.Load() { // Its lender's borrowers may wait for this client's loan in turn.
+		p.upstreams.lendBeyondLimit(first.shard, p)
+	}
+	return false
 }

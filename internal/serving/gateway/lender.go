@@ -8,6 +8,7 @@ import (
 )
 
 // maxDedicatedCount bounds the dedicated upstreams to one shard, and so the connections that any requests can open to its primary.
+// Only lendBeyondLimit exceeds it, by at most one for each loan of another shard.
 const maxDedicatedCount = 12
 
 // lender lends the dedicated upstreams of one shard, each to one client at a time. It is safe for concurrent use.
@@ -46,7 +47,7 @@ func (p *upstreamPool) lendLocked(l *lender, request loanRequest) *upstream {
 		lent = l.idle[index]
 		l.idle = slices.Delete(l.idle, index, index+1)
 	} else {
-		if l.lentCount+len(l.idle) == maxDedicatedCount { // The idle ones have other identities.
+		if len(l.idle) > 0 && l.lentCount+len(l.idle) >= maxDedicatedCount { // The idle ones have other identities.
 			l.idle[0].close()
 			l.idle = slices.Delete(l.idle, 0, 1)
 		}
@@ -63,15 +64,29 @@ func (p *upstreamPool) endLoan(returned *upstream) {
 	l := &p.getShard(returned.shard).lender
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.lentCount--; returned.isRetired.Load() {
+	if l.lentCount--; returned.isRetired.Load() || l.lentCount >= maxDedicatedCount {
 		returned.close()
 	} else {
 		l.idle = append(l.idle, returned)
 	}
-	if len(l.waiters) > 0 {
-		next := l.waiters[0]
-		l.waiters[0], l.waiters = loanRequest{}, l.waiters[1:]
-		l.hasWaiters.Store(len(l.waiters) > 0)
-		go next.borrower.acceptLoan(p.lendLocked(l, next)) // The caller holds the mutex of its own pipeline.
+	if len(l.waiters) > 0 && l.lentCount < maxDedicatedCount {
+		p.serveWaiterLocked(l, 0)
 	}
+}
+
+// lendBeyondLimit ends the wait of borrower for an upstream to shard, if it still waits.
+func (p *upstreamPool) lendBeyondLimit(shard int, borrower *pipeline) {
+	l := &p.getShard(shard).lender
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.IndexFunc(l.waiters, func(waiter loanRequest) bool { return waiter.borrower == borrower }); index >= 0 {
+		p.serveWaiterLocked(l, index)
+	}
+}
+
+func (p *upstreamPool) serveWaiterLocked(l *lender, index int) {
+	next := l.waiters[index]
+	l.waiters = slices.Delete(l.waiters, index, index+1)
+	l.hasWaiters.Store(len(l.waiters) > 0)
+	go next.borrower.acceptLoan(p.lendLocked(l, next)) // The caller holds the mutex of its own pipeline.
 }

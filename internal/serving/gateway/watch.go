@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -16,6 +17,8 @@ type watch struct {
 	isInvalid bool
 	// isAccepted is set once a WATCH has succeeded.
 	isAccepted bool
+	// isForbidden is set once the account's role has refused one. The transaction then fails, as on a node.
+	isForbidden bool
 }
 
 // recordReply takes the finished operation of a WATCH, and replaces a token in its reply by OK.
@@ -23,7 +26,7 @@ func (w *watch) recordReply(finished *operation) {
 	w.unansweredCount--
 	token, err := routing.DecodeReply(finished.Reply).AsBytes()
 	if err != nil {
-		w.isInvalid = true
+		w.isInvalid, w.isForbidden = true, w.isForbidden || command.IsWatchForbidden(finished.Reply)
 		return
 	}
 	if finished.Reply, w.isAccepted = []byte("+OK\r\n"), true; finished.addsWatchedKeys && !w.isInvalid { // A repeated WATCH must not grow the connection's memory.
@@ -33,6 +36,10 @@ func (w *watch) recordReply(finished *operation) {
 
 // appendExec completes transaction, which depends on w. It returns false, and sets the reply of an abort, if w is invalid.
 func (w *watch) appendExec(transaction *operation) bool {
+	if w.isForbidden {
+		transaction.Reply = routing.EncodeError(command.ErrWatchRefused.Error())
+		return false
+	}
 	if w.isInvalid {
 		reply := resp.Writer{Version: transaction.identity.Value().Version}
 		reply.WriteNullArray()
@@ -53,9 +60,9 @@ func (p *pipeline) invalidateWatch(w *watch) {
 	w.isInvalid, w.tokens = true, nil
 }
 
-// isWatchRefused reports whether every WATCH of w has failed.
+// isWatchRefused reports whether every WATCH of w has failed for a transient cause.
 func (p *pipeline) isWatchRefused(w *watch) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return w.unansweredCount == 0 && !w.isAccepted
+	return w.unansweredCount == 0 && !w.isAccepted && !w.isForbidden
 }

@@ -21,8 +21,8 @@ func (b *redialBackoff) recordFailure() time.Duration {
 	if b.failingSince.IsZero() {
 		b.failingSince = time.Now()
 	}
-	return addJitter(min(max(time.Since(b.failingSince)/downtimeDivisor, minRedialDelay), maxRedialDelay))
+	return AddJitter(min(max(time.Since(b.failingSince)/downtimeDivisor, minRedialDelay), maxRedialDelay))
 }
 
-// addJitter returns a random duration from half of maxDuration to maxDuration.
-func addJitter(maxDuration time.Duration) time.Duration { return maxDuration - rand.N(maxDuration/2) }
+// AddJitter returns a random duration from half of maxDuration to maxDuration.
+func AddJitter(maxDuration time.Duration) time.Duration { return maxDuration - rand.N(maxDuration/2) }

@@ -193,6 +193,13 @@ func (c *Cluster) prepareSplitsLocked() {
 	}
 }
 
+// IsPendingChild reports whether the nodes describe shardIndex as the child of a split, which may not have forked yet.
+func (c *Cluster) IsPendingChild(shardIndex int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.descriptions[shardIndex].hasSource
+}
+
 // listMemberAddresses returns the known members, of all shards, for which isListed is true.
 func (c *Cluster) listMemberAddresses(isListed func(Member) bool) (addresses []string) {
 	c.mutex.Lock()
@@ -233,7 +240,11 @@ func (c *Cluster) MergeSlots(reply valkey.ValkeyResult) {
 func (c *Cluster) Authenticate(ctx context.Context, identity Identity) error {
 	addresses := c.seedAddresses
 	if c.ShardCount() > 0 {
+		// Some voters of other shards follow the first two, so that the outage of shard 0 refuses no login.
+		const otherCount = 3
 		addresses = c.getDiscovery(0).listKnownAddresses()
+		others := shuffle(c.listMemberAddresses(func(member Member) bool { return member.IsVoter() && !slices.Contains(addresses, member.Address) }))
+		addresses = slices.Insert(addresses, min(len(addresses), 2), others[:min(len(others), otherCount)]...)
 	}
 	policy := hedge.Policy{
 		TargetCount: len(addresses), MaxAttempts: len(addresses), Preferred: &c.authenticatingNode, Delay: hedgeDelay,

@@ -68,7 +68,7 @@ func (d *discovery) listKnownAddresses() []string {
 
 // refreshMembers describes the shard unless a subscription has done so, and again while its requests fail.
 func (d *discovery) refreshMembers(ctx context.Context) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, addJitter(minRefreshInterval)) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, AddJitter(minRefreshInterval)) {
 		if d.getMembers() != nil {
 			select {
 			case <-d.shard.refreshRequests:
@@ -119,7 +119,7 @@ func (d *discovery) startWatcher(address string) (stop context.CancelFunc) {
 			}
 			select {
 			case <-replaced:
-				wakeup.Sleep(ctx, addJitter(minRedialDelay))
+				wakeup.Sleep(ctx, AddJitter(minRedialDelay))
 			case <-time.After(backoff.recordFailure()):
 			case <-ctx.Done():
 			}

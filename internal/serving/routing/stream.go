@@ -205,7 +205,7 @@ func (s *Stream) run() {
 		if delay == maxRetryDelay {
 			s.shard.RequestRefresh()
 			// The watch of the primary ends this wait as soon as that accepts connections again.
-			if delay = addJitter(delay); s.shard.getChild != nil && errors.As(err, new(unreachableError)) && !errors.As(err, new(*RejectionError)) {
+			if delay = AddJitter(delay); s.shard.getChild != nil && errors.As(err, new(unreachableError)) && !errors.As(err, new(*RejectionError)) {
 				delay = backoff.recordFailure()
 			}
 		}

@@ -87,7 +87,7 @@ func (c *Cluster) followNode(address string) (hasReceived bool) {
 		if received != nil {
 			wakeup.Sleep(ctx, pollInterval)
 		} else if err == nil && len(changes) > 0 {
-			wakeup.Sleep(ctx, addJitter(subscriptionInterval))
+			wakeup.Sleep(ctx, AddJitter(subscriptionInterval))
 		}
 	}
 	return hasReceived
