@@ -71,12 +71,14 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 		return false
 	case current.class == classDedicated && state.order.Count >= state.window.getSize():
 		return false
-	case current.class == classDedicated && state.hasReply && p.upstreams.getShard(next.shard).lender.hasWaiters.Load():
+	case current.class == classDedicated && state.hasReply && p.upstreams.getLender(next.shard, next.identity).hasWaiters.Load():
 		return false // An endless pipeline must not keep the loan.
 	}
 	state.order.Add(&next.Request)
 	if next.upstream = state.current; next.upstream.class == classDedicated {
-		next.submittedAt = time.Now()
+		if next.submittedAt = time.Now(); next.IsWrite {
+			next.OnDeferral = func() { p.handleDeferral(next) }
+		}
 	}
 	next.upstream.Submit(next.Request.Request)
 	return true
@@ -111,7 +113,7 @@ func (p *pipeline) acceptLoan(lent *upstream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state := p.shards[lent.shard]
-	if answeredAt := p.upstreams.getShard(lent.shard).lender.answeredAt.Load(); answeredAt != nil {
+	if answeredAt := p.upstreams.getLender(lent.shard, lent.identity).answeredAt.Load(); answeredAt != nil {
 		state.repliedAt.Store(answeredAt)
 	}
 	state.loan = lent
@@ -120,6 +122,21 @@ func (p *pipeline) acceptLoan(lent *upstream) {
 		state.loan = nil
 		p.upstreams.endLoan(lent)
 	}
+}
+
+// handleDeferral follows the provisional reply to an operation on a dedicated upstream. The operation has
+// committed, and its final reply needs no position on the connection, so it keeps neither the loan nor later operations waiting.
+func (p *pipeline) handleDeferral(deferred *operation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if deferred.isFinished {
+		return
+	}
+	p.recordProgressLocked(deferred)
+	deferred.upstream.acquire()
+	p.releaseUpstreamLocked(deferred)
+	deferred.isDeferred = true
+	p.advanceLocked()
 }
 
 // acceptSharedReplyLocked protects the other clients of a shared upstream, which must not wait
@@ -148,9 +165,9 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	return true
 }
 
-// canTakeReply reports whether the dedicated upstream to shard may read more. Without memory, a client that has taken
+// canTakeReply reports whether the dedicated upstream lent may read more. Without memory, a client that has taken
 // its replies must still get that of its first operation, because the replies that hold the memory wait for it.
-func (p *pipeline) canTakeReply(shard int) bool {
+func (p *pipeline) canTakeReply(lent *upstream) bool {
 	if !p.quota.IsAtLimit() && !p.memory.IsExhausted() {
 		return true
 	}
@@ -161,14 +178,14 @@ func (p *pipeline) canTakeReply(shard int) bool {
 		p.throttledAt.Store(now)
 		return false
 	}
-	if len(p.operations) == 0 || p.operations[0].shard == shard {
+	if len(p.operations) == 0 || p.operations[0].shard == lent.shard {
 		return true
 	}
 	// The gateway delays this shard, which is therefore not silent.
-	p.shards[shard].repliedAt.Store(now)
-	p.upstreams.getShard(shard).lender.answeredAt.Store(now)
+	p.shards[lent.shard].repliedAt.Store(now)
+	p.upstreams.getLender(lent.shard, lent.identity).answeredAt.Store(now)
 	if first := p.operations[0]; first.state.awaitsLoan.Load() { // Its lender's borrowers may wait for this client's loan in turn.
-		p.upstreams.lendBeyondLimit(first.shard, p)
+		p.upstreams.lendBeyondLimit(p.upstreams.getLender(first.shard, first.identity), p)
 	}
 	return false
 }

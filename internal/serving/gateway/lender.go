@@ -7,11 +7,11 @@ import (
 	"time"
 )
 
-// maxDedicatedCount bounds the dedicated upstreams to one shard, and so the connections that any requests can open to its primary.
+// maxDedicatedCount bounds an account's dedicated upstreams to one shard, and so the connections that its requests can open to its primary.
 // Only lendBeyondLimit exceeds it, by at most one for each loan of another shard.
 const maxDedicatedCount = 12
 
-// lender lends the dedicated upstreams of one shard, each to one client at a time. It is safe for concurrent use.
+// lender lends the dedicated upstreams of one account and shard, each to one client at a time, so that no account waits for another. It is safe for concurrent use.
 type lender struct {
 	// answeredAt is when a lent upstream last delivered a reply, which is progress for the clients that wait.
 	answeredAt atomic.Pointer[time.Time]
@@ -28,9 +28,18 @@ type loanRequest struct {
 	borrower *pipeline
 }
 
+func (p *upstreamPool) getLender(shard int, owner identity) *lender {
+	lenders, user := &p.getShard(shard).lenders, owner.Value().User
+	value, isFound := lenders.Load(user)
+	if !isFound {
+		value, _ = lenders.LoadOrStore(user, new(lender))
+	}
+	return value.(*lender)
+}
+
 // borrow returns an upstream of key, or nil. In that case it calls borrower.acceptLoan later, in the order of the requests.
 func (p *upstreamPool) borrow(key upstreamKey, borrower *pipeline) *upstream {
-	l := &p.getShard(key.shard).lender
+	l := p.getLender(key.shard, key.identity)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.lentCount < maxDedicatedCount {
@@ -48,7 +57,7 @@ func (p *upstreamPool) lendLocked(l *lender, request loanRequest) *upstream {
 		l.idle = slices.Delete(l.idle, index, index+1)
 	} else {
 		if len(l.idle) > 0 && l.lentCount+len(l.idle) >= maxDedicatedCount { // The idle ones have other identities.
-			l.idle[0].close()
+			l.idle[0].release()
 			l.idle = slices.Delete(l.idle, 0, 1)
 		}
 		lent = p.open(request.key)
@@ -58,14 +67,14 @@ func (p *upstreamPool) lendLocked(l *lender, request loanRequest) *upstream {
 	return lent
 }
 
-// endLoan takes back an upstream whose operations are finished. It closes a retired one, which may still owe replies.
+// endLoan takes back an upstream whose operations are finished or deferred. It closes a retired one, which may still owe replies.
 func (p *upstreamPool) endLoan(returned *upstream) {
 	returned.borrower.Store(nil)
-	l := &p.getShard(returned.shard).lender
+	l := p.getLender(returned.shard, returned.identity)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.lentCount--; returned.isRetired.Load() || l.lentCount >= maxDedicatedCount {
-		returned.close()
+		returned.release()
 	} else {
 		l.idle = append(l.idle, returned)
 	}
@@ -74,9 +83,8 @@ func (p *upstreamPool) endLoan(returned *upstream) {
 	}
 }
 
-// lendBeyondLimit ends the wait of borrower for an upstream to shard, if it still waits.
-func (p *upstreamPool) lendBeyondLimit(shard int, borrower *pipeline) {
-	l := &p.getShard(shard).lender
+// lendBeyondLimit ends the wait of borrower for an upstream of l, if it still waits.
+func (p *upstreamPool) lendBeyondLimit(l *lender, borrower *pipeline) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if index := slices.IndexFunc(l.waiters, func(waiter loanRequest) bool { return waiter.borrower == borrower }); index >= 0 {

@@ -40,7 +40,8 @@ type operation struct {
 	upstream *upstream
 	// submittedAt is set for a dedicated upstream.
 	submittedAt time.Time
-	isFinished  bool
+	// isDeferred is set by handleDeferral. The operation then holds a reference to upstream, and no loan.
+	isDeferred, isFinished bool
 }
 
 func newOperation() *operation {

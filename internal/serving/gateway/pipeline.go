@@ -164,7 +164,7 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 		}
 	}
 	if waiting.state.awaitsLoan.Load() && !p.hasClosedInput.Load() {
-		if answeredAt := p.upstreams.getShard(waiting.shard).lender.answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
+		if answeredAt := p.upstreams.getLender(waiting.shard, waiting.identity).answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
 			since = *answeredAt
 		}
 	}
@@ -256,12 +256,12 @@ func (p *pipeline) handleReply(answered *operation) {
 // recordProgressLocked restarts the timeouts of the operations that wait behind answered.
 func (p *pipeline) recordProgressLocked(answered *operation) {
 	state, now := answered.state, new(time.Now())
-	state.hasReply = true
+	state.hasReply = state.hasReply || !answered.isDeferred
 	if state.repliedAt.Store(now); answered.isLargeWrite {
 		p.upstreams.getShard(answered.shard).largeWrites.answeredAt.Store(now)
 	}
-	if answered.upstream.class == classDedicated {
-		p.upstreams.getShard(answered.shard).lender.answeredAt.Store(now)
+	if answered.upstream.class == classDedicated && !answered.isDeferred {
+		p.upstreams.getLender(answered.shard, answered.identity).answeredAt.Store(now)
 		state.window.recordReply(now.Sub(answered.submittedAt))
 	}
 }
@@ -282,6 +282,10 @@ func (p *pipeline) finishLocked(finished *operation) {
 func (p *pipeline) releaseUpstreamLocked(finished *operation) {
 	state, used := finished.state, finished.upstream
 	if used == nil {
+		return
+	}
+	if finished.isDeferred {
+		used.release()
 		return
 	}
 	if used.class == classDedicated && finished.IsAbandoned() {

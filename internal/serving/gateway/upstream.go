@@ -50,7 +50,7 @@ type upstream struct {
 	*routing.Stream
 	upstreamKey
 	close context.CancelFunc
-	// referenceCount counts the pool, and each client that has requests in a shared stream.
+	// referenceCount counts the pool or lender, each client that has requests in a shared stream, and each deferred reply of a dedicated one.
 	referenceCount atomic.Int64
 	// isRetired keeps further requests away.
 	isRetired atomic.Bool
@@ -87,7 +87,7 @@ func (u *upstream) WaitForCapacity(ctx context.Context) {
 	if u.class == classDedicated {
 		wakeup.PollUntil(ctx, func() bool {
 			borrower := u.borrower.Load()
-			return borrower == nil || borrower.canTakeReply(u.shard)
+			return borrower == nil || borrower.canTakeReply(u)
 		})
 	} else if u.isCongested.Swap(false) {
 		wakeup.PollUntil(ctx, func() bool { return !u.memory.IsExhausted() })
@@ -113,7 +113,8 @@ func (q *largeWriteQueue) wasActiveSince(start time.Time, ownCount int32) bool {
 // sharedShard is all clients' use of one shard.
 type sharedShard struct {
 	largeWrites largeWriteQueue
-	lender      lender
+	// lenders maps the name of an account to its *lender.
+	lenders sync.Map
 }
 
 // upstreamPool opens upstreams, and owns the shared ones.
@@ -163,9 +164,8 @@ func (p *upstreamPool) open(key upstreamKey) *upstream {
 	ctx, cancel := context.WithCancel(p.ctx)
 	opened := &upstream{upstreamKey: key, close: cancel, memory: p.memory}
 	options := routing.StreamOptions{Identity: key.identity.Value(), HasStandby: key.class != classDedicated, WriteInterval: routing.BatchingInterval, Memory: opened}
-	if options.HasStandby {
+	if opened.acquire(); options.HasStandby {
 		options.Flusher = p.flusher
-		opened.acquire()
 		context.AfterFunc(ctx, func() { p.retiredCount.Add(-1) })
 	}
 	opened.Stream = p.cluster.GetShard(key.shard).OpenStream(ctx, options)

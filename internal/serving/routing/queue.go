@@ -362,8 +362,12 @@ func (q *queue) appendRequestLocked(batch []byte, request *Request, now time.Tim
 
 // handleReply takes the next reply of source. An error means that source must be closed.
 func (q *queue) handleReply(source *link, reply []byte) error {
-	var finished *Request
-	defer func() { completeRequests(finished) }()
+	var finished, deferred *Request
+	defer func() {
+		if completeRequests(finished); deferred != nil && deferred.OnDeferral != nil {
+			deferred.OnDeferral()
+		}
+	}()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	a := q.attempt
@@ -412,7 +416,9 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 		} else {
 			request.recordReply(reply)
 		}
-		if request.isFinished && !q.awaitFinalReplyLocked(request) && !request.deferCompletionLocked() {
+		if request.isFinished && q.awaitFinalReplyLocked(request) {
+			deferred = request
+		} else if request.isFinished && !request.deferCompletionLocked() {
 			finished = request
 		}
 	}

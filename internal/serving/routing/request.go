@@ -30,6 +30,8 @@ type Request struct {
 	IsAwaited bool
 	// OnComplete is called when the stream has set Reply, unless Stream.Cancel returned true. It must not block.
 	OnComplete func()
+	// OnDeferral, unless nil, is called when the request has committed, and only its final reply is due. It must not block, and may follow OnComplete.
+	OnDeferral func()
 
 	// Reply is the encoded reply of the first command that failed, or else of the last.
 	Reply []byte
