@@ -83,6 +83,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The streaming gateway](streaming-gateway.md)
 - [Stock clients at a change of primary](forwarding.md)
 - [Numbered sessions](numbered-sessions.md)
+- [Requests whose result is not stored](unstored-results.md)
 - [How the Go client finds a new primary](client-discovery.md)
 - [Deleting the guesses about libraries](no-library-guesses.md)
 - [One owner for how a request runs](serving-structure.md)
