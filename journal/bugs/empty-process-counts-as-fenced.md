@@ -6,6 +6,6 @@
 
 **Fix.** `isOnlyProcess` needs evidence: the member's incarnation, its disk on the same machine, or its machine and address, whose hash now ends each incarnation. The refusal of the rule includes the other one.
 
-**Test.** `TestOriginalBehindAnotherProcessMayVote`, `TestEmptyProcessOfUnknownIncarnationMayHideVoter`, and the mutant `S5-replaced-process`.
+**Test.** `TestOriginalBehindAnotherProcessMayVote`, `TestMarksOfReplicasShowThatVoterWasReplaced`, `TestEmptyProcessOfUnknownIncarnationMayHideVoter`, and the mutant `S5-replaced-process`.
 
-**Cost.** An incarnation has 9 more bytes. A voter that was emptied in place needs a confirmation if its machine has no id, if 0.5.0 named its incarnation, or if neither a voter nor the store knows the membership.
+**Cost.** An incarnation has 9 more bytes. A voter that was emptied in place needs a confirmation if its machine has no id, if 0.5.0 named its incarnation, or if no voter, store or mark names that incarnation.

@@ -6,6 +6,6 @@
 
 **Fix.** The leading controller signs the stored statements again if another authority has issued its own certificate, and nodes take the store's signature for the history that they know. It signs the old statement, and not the record, which voters can write.
 
-**Test.** `TestRenewedSignatureOutlivesAuthority`.
+**Test.** `TestRemovedVotersAreFencedUnderNewAuthority` with real processes, and `TestRenewedSignatureOutlivesAuthority`.
 
 **Cost.** The leader parses two certificates for each shard every second.

@@ -137,12 +137,34 @@ func (s Shard) isOnlyProcess(id string) bool {
 	membership, _ := s.findNewestMembership()
 	members := slices.Concat(membership.ListMembers(), s.Record.GetMembership().ListMembers())
 	if index := slices.IndexFunc(members, func(member durability.Member) bool { return member.ID == id && member.Incarnation != "" }); index >= 0 {
-		member := members[index]
-		return s.answersFor(member) || status.Location.HasHosted(member.Incarnation) ||
-			state.MovedFrom == "" && shard.Predecessor{Incarnation: state.Incarnation}.SharesDiskWith(shard.Mark{Incarnation: member.Incarnation})
+		return s.continuesProcess(members[index])
 	}
-	hasLostState := !hasLog || state.Election != nil && len(state.Election.Predecessors) == 0
-	return state.MovedFrom == "" && (status.HasCaughtUp() || !hasLostState)
+	if status.HasCaughtUp() {
+		return state.MovedFrom == ""
+	}
+	// Without a store or a voter, the marks that the replicas keep still name the last process that has acknowledged.
+	marks := s.mergeMarks()
+	if index := slices.IndexFunc(marks, func(mark shard.Mark) bool { return mark.Node == id }); index >= 0 {
+		return s.continuesProcess(durability.Member{ID: id, Incarnation: marks[index].Incarnation})
+	}
+	return state.MovedFrom == "" && hasLog && (state.Election == nil || len(state.Election.Predecessors) > 0)
+}
+
+// continuesProcess reports whether the reachable process of member's ID is that of member, or has its disk on the same machine, or its location.
+func (s Shard) continuesProcess(member durability.Member) bool {
+	status := s.Health[member.ID].Status
+	sharesDisk := shard.Predecessor{Incarnation: status.Durable.Incarnation}.SharesDiskWith(shard.Mark{Incarnation: member.Incarnation})
+	return s.answersFor(member) || status.Location.HasHosted(member.Incarnation) || sharesDisk && status.Durable.MovedFrom == ""
+}
+
+// mergeMarks returns the marks that the nodes report, the highest first.
+func (s Shard) mergeMarks() (marks shard.Marks) {
+	for _, node := range s.Layout.ListNodes() {
+		if election := s.Health[node.ID].Status.Durable.Election; election != nil {
+			marks = marks.Merge(election.Marks)
+		}
+	}
+	return marks
 }
 
 // listKnownNodes returns the layout's nodes, and each other possible voter whose zone is known.

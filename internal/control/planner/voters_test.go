@@ -68,6 +68,19 @@ func TestEmptyProcessOfUnknownIncarnationMayHideVoter(t *testing.T) {
 	}
 }
 
+// The replacement has copied a replica's log and has restarted, so its own disk looks like any other.
+func TestMarksOfReplicasShowThatVoterWasReplaced(t *testing.T) {
+	location := shard.NewLocation("first machine", "10.0.0.3:7001")
+	shardView := changeHealth(loseStore(setCondition(newShard(0), Down, "v1", "v2", "v4", "v5")), "east-relay1", func(health *Health) {
+		health.Status.Durable.Election = &shard.ElectionState{Marks: shard.Marks{{Node: "v3", Incarnation: location.NewIncarnation(nil, 1)}}}
+	})
+	shardView = changeHealth(shardView, "v3", func(health *Health) {
+		health.Status.CurrentAt, health.Status.Durable.Election = time.Time{}, &shard.ElectionState{Predecessors: []shard.Predecessor{{Incarnation: "replacement"}}}
+	})
+	expectUnconfirmed(t, shardView, []string{"v4", "v5"}, "v1", "v2", "v3")
+	expectUnconfirmed(t, changeHealth(shardView, "v3", func(health *Health) { health.Status.Location = location }), []string{"v4", "v5"})
+}
+
 func TestUnreachableSparesMayVoteWithoutCurrentStore(t *testing.T) {
 	newSpare := func(id, zone string, isReachable bool) Spare {
 		return Spare{Node: topology.NodeSpec{ID: id, Zone: zone, Region: "home", IsSpare: true}, Reachable: isReachable}
