@@ -25,8 +25,7 @@ func TestRestoreRefusesChannelToOmittedShard(t *testing.T) {
 		s.waitUntilApplied(token)
 	}
 	s.backUp("--shard", "1")
-	s.backUp("--shard", "0")
-	time.Sleep(time.Second) // A replica is current as of its last heartbeat, which must follow the snapshot.
+	time.Sleep(time.Second) // The last time of shard 0 must follow that snapshot, although its donor is current only as of a heartbeat.
 	s.backUp("--shard", "0")
 	requireCommand(t, "split-shard", "0", "--slots", "4096-8191", "--dir", s.Directory)
 	payment := client.Payment{Key: moved + "payment", From: moved, To: other, Amount: 30}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
@@ -101,13 +102,17 @@ func (s *bucketStore) Get(ctx context.Context, name string) (io.ReadCloser, erro
 
 // List sends no start key, whose meaning depends on the order in which the server lists.
 func (s *bucketStore) List(ctx context.Context, directory, namePrefix string) (objects []Object, err error) {
-	options := minio.ListObjectsOptions{Prefix: s.prefix + directory + "/" + namePrefix, Recursive: true}
+	prefix := s.prefix + directory + "/" + namePrefix
+	options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true}
+	if s3utils.IsS3ExpressBucket(s.bucket) { // A directory bucket takes only prefixes that end in a slash.
+		options.Prefix = s.prefix + directory + "/"
+	}
 	for info := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, s.annotateError("list", directory, info.Err)
 		}
 		// Some servers ignore the prefix.
-		if strings.HasPrefix(info.Key, options.Prefix) {
+		if strings.HasPrefix(info.Key, prefix) {
 			objects = append(objects, Object{strings.TrimPrefix(info.Key, s.prefix), info.Size, info.LastModified})
 		}
 	}

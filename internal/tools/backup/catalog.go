@@ -313,6 +313,10 @@ func (c *Catalog) ListWindows() (windows []Window) {
 		}
 		if reached == generation.getSequence() {
 			window.LastGTID, window.LastTime = generation.End.Position().GTID, generation.CurrentAt
+			// A replica is current as of its last heartbeat, which can precede its export.
+			if window.LastTime.Before(window.FirstTime) && !window.firstFrameTime.IsZero() && !window.LastTime.Before(window.firstFrameTime) {
+				window.FirstTime = window.LastTime
+			}
 		}
 	}
 	return windows

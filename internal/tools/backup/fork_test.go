@@ -116,3 +116,15 @@ func TestChildIsRestoredFromItsSourceOnlyIfNothingOfItIsArchived(t *testing.T) {
 		}
 	}
 }
+
+func TestLastTimeOfSingleSnapshotIsATarget(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	last := f.Commit(1, 10)
+	f.backUp()
+	catalog, err := f.repository.ReadCatalog(t.Context())
+	require(t, err)
+	generation := catalog.Generations[0]
+	generation.CurrentAt = last.Time() // It precedes the export.
+	require(t, f.repository.writeDocument(t.Context(), f.repository.formatGenerationName(1), generation.FormatVersion, generation))
+	f.requireRestore(Target{Time: generation.CurrentAt}, last.Position().GTID)
+}
