@@ -166,6 +166,24 @@ func (r *receiver) receiveFiles(ctx context.Context) error {
 		return err
 	}
 	_, err := storage.VerifyExport(ctx, r.FS, r.StoragePath(), nil, recordNames...)
+	return r.reportDamage(ctx, err, func(name string) bool {
+		_, isRecordFile := slices.BinarySearch(recordNames, name)
+		return !isRecordFile
+	})
+}
+
+// reportDamage returns err. If that is damage, it first has the donor verify the suspect files, which starts the donor's own repair.
+func (r *receiver) reportDamage(ctx context.Context, err error, isSuspect func(name string) bool) error {
+	if !errors.Is(err, storage.ErrCorrupt) {
+		return err
+	}
+	var skippedNames []string
+	for _, file := range r.session.Files {
+		if !isSuspect(file.Name) {
+			skippedNames = append(skippedNames, file.Name)
+		}
+	}
+	_ = r.session.Verify(ctx, skippedNames) // It fails if the donor has the damage, and this copy is rejected either way.
 	return err
 }
 
@@ -191,7 +209,7 @@ func (r *receiver) checkRecordFile(ctx context.Context, file storage.RecordFile)
 		return err
 	}
 	defer contents.Close()
-	return file.Scan(contents, func(int64, []byte) error { return nil })
+	return r.reportDamage(ctx, file.Scan(contents, func(int64, []byte) error { return nil }), func(name string) bool { return name == file.Name })
 }
 
 // receiveReusedFile assembles file, or copies it if that fails.

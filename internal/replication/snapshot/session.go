@@ -158,6 +158,9 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 			_, _ = body.Read(buffer) // Reading the end of the body lets the connection be reused.
 			return nil
 		})
+		if errors.Is(err, errStalled) {
+			s.waitForProgress(ctx)
+		}
 		if err != nil && time.Since(*s.progressAt.Load()) >= stallTimeout {
 			err = fmt.Errorf("%w: %w", errSessionStalled, err)
 		}
@@ -167,6 +170,14 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 		return fmt.Errorf("read snapshot file=%s at offset=%d from donor=%s: %w", part.Name, part.Offset, s.client.URL, err)
 	}
 	return writeErr
+}
+
+// waitForProgress returns once another stream has progressed, or none has for stallTimeout. A new request to a silent donor would double that time.
+func (s *Session) waitForProgress(ctx context.Context) {
+	progressAt := s.progressAt.Load()
+	ctx, cancel := context.WithDeadline(ctx, progressAt.Add(stallTimeout))
+	defer cancel()
+	wakeup.PollUntil(ctx, func() bool { return s.progressAt.Load() != progressAt })
 }
 
 func (p Part) formatQuery() url.Values {
