@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/model/commandspec"
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
 )
 
@@ -111,11 +112,11 @@ func runHistory(e *execution, call *Call) error {
 		return state.obstacle.getReply().trimFinalSuffix()
 	}
 	target, err := e.readAccount(key)
-	if err := cmp.Or(err, e.checkHistoryTime(target, timeMs)); err != nil {
-		return err
+	if err = cmp.Or(err, e.checkHistoryTime(target, timeMs)); len(call.operands) > historyOptionIndex {
+		return e.prepareHistoryLine(recordKey, timeMs, err)
 	}
-	if len(call.operands) > historyOptionIndex {
-		return e.prepareHistoryLine(recordKey, timeMs)
+	if err != nil {
+		return err
 	}
 	balance := target.balance
 	if target.balance -= target.imported.gap; target.balance != balanceAfter-amount {
@@ -131,19 +132,20 @@ func runHistory(e *execution, call *Call) error {
 	return nil
 }
 
-// prepareHistoryLine refuses a payment that is older than payment_retention. Without timed keys no horizon
-// refuses its retry, so it stores the digest that the payment's record would have left.
-func (e *execution) prepareHistoryLine(recordKey []byte, timeMs int64) error {
+// prepareHistoryLine returns refusal, which may be nil, or refuses a payment that is older than payment_retention. Without timed
+// keys no horizon refuses the retry of an expired one, so it stores the digest that the payment's record would have left.
+func (e *execution) prepareHistoryLine(recordKey []byte, timeMs int64, refusal error) error {
 	retention := e.primary.PaymentRetention
-	if e.primary.RequiresTimedKeys || retention == 0 || timeMs >= e.transaction.Clock().Latest.Add(-retention).UnixMilli() {
-		e.reply.WriteSimpleString("ok")
-		return nil
+	if refusal == nil && !e.primary.RequiresTimedKeys && retention > 0 && timeMs < e.transaction.Clock().Latest.Add(-retention).UnixMilli() {
+		refusal = newReplyError("EXPIRED time_ms=%d is older than payment_retention=%v", timeMs, retention)
 	}
-	if !IsReservedKey(recordKey) {
+	if refusal == nil {
+		e.reply.WriteSimpleString("ok")
+	} else if errorcode.Parse(refusal.Error()) == errorcode.Expired && !e.primary.RequiresTimedKeys && !IsReservedKey(recordKey) {
 		e.markModified(recordKey)
 		e.transaction.ExpireRecord(recordKey)
 	}
-	return newReplyError("EXPIRED time_ms=%d is older than payment_retention=%v", timeMs, retention)
+	return refusal
 }
 
 // checkHistoryTime refuses a line that cannot follow those of target, which is nil if it could not be read.

@@ -80,3 +80,13 @@ func TestTransactionOfBlockedAccountStoresNoFailure(t *testing.T) {
 		expectReply(t, connection, request, "*3 duplicate...")
 	}
 }
+
+// The horizon remains from an earlier payment_ids=uuidv7, and refuses no key without a time.
+func TestPaymentBeforeTimeHorizonCannotPayAgain(t *testing.T) {
+	connection := newConnection()
+	connection.Store.TimeHorizon = 2000
+	expectReply(t, connection, "CASCADE.IMPORT {a}ann EUR KEEP KEEP 50 BLOCK", "*2 ok :0")
+	expectReply(t, connection, "CASCADE.HISTORY {a}ann {a}old {a}ann {a}bob 5 1000 50 m PREPARE", "-EXPIRED time_ms=1000 is before horizon_ms=2000...")
+	expectReply(t, connection, "CASCADE.IMPORT {a}ann EUR KEEP KEEP 50 UNBLOCK", "*2 duplicate :0")
+	expectReply(t, connection, "TRANSFER {a}old {a}ann {a}bob 5 MEMO m", "-EXPIRED...")
+}

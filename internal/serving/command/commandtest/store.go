@@ -26,6 +26,8 @@ type Store struct {
 	Version shard.FormatVersion
 	// Now is the time, which only a test advances.
 	Now shardclock.Interval
+	// TimeHorizon is that of Horizons. It removes no record.
+	TimeHorizon writeset.KeyTime
 	// IsPrecomputing treats every call as a large one.
 	IsPrecomputing bool
 	// Writes holds the write set of the latest call.
@@ -225,7 +227,7 @@ func (s *Store) Clock() shardclock.Interval { return s.Now }
 func (s *Store) SetTime(now time.Time) { s.Now = shardclock.Interval{Earliest: now, Latest: now} }
 
 // Horizons implements command.Transaction. Nothing expires.
-func (*Store) Horizons() writeset.Horizons { return writeset.Horizons{} }
+func (s *Store) Horizons() writeset.Horizons { return writeset.Horizons{Time: s.TimeHorizon} }
 
 // FormatVersion implements command.Transaction.
 func (s *Store) FormatVersion() shard.FormatVersion { return s.Version }
