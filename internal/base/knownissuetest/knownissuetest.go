@@ -1,4 +1,4 @@
-// Package knownissuetest marks the tests of docs/known-issues.md as expected failures.
+// Package knownissuetest marks the tests of the README's known issues as expected failures.
 package knownissuetest
 
 import (
@@ -12,7 +12,7 @@ func ExpectFailure(t *testing.T, hasBug bool, format string, arguments ...any) {
 	t.Helper()
 	observation := fmt.Sprintf(format, arguments...)
 	if !hasBug {
-		t.Fatalf("the bug did not show: %s; if it is fixed, make this a regression test and update docs/known-issues.md", observation)
+		t.Fatalf("the bug did not show: %s; if it is fixed, make this a regression test and update the README's known issues", observation)
 	}
 	t.Skipf("expected failure: %s", observation)
 }

@@ -7,7 +7,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// The tests in this file show bugs of docs/known-issues.md, and are expected to fail.
+// The tests in this file show known issues of the README, and are expected to fail.
 
 // A mark that MayPrecede accepts counts against the start after the rollback, although the marked process never followed that.
 func TestMarkOfUndoneStartDisprovesNoLaterOne(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// The tests in this file show bugs of docs/known-issues.md, and are expected to fail.
+// The tests in this file show known issues of the README, and are expected to fail.
 
 // runFailingScenario skips t if script violates check, and fails t otherwise.
 func runFailingScenario(t *testing.T, check string, script func(*scenario), edits ...func(*config)) {
