@@ -7,4 +7,5 @@
 - **Fix:** A full destination credits what is debited, and its receipts make the source refuse new payments to it. An exhausted one answers with its stored position, which proves the agreement, and its own groups wait for space. See [the design](../step-budget.md).
   A retry that has released groups continues at once; it had done 64 a second.
 - **Test:** `TestFullDiskTakesDebitedPaymentsAndStopsNewOnes`, `TestExhaustedDisksKeepTheEndsInAgreement`, `TestWaitingGroupsAreReleasedWithoutPauses` and `TestExhaustedDiskDelaysCreditsAndRefusesNoRefund`.
+  The tester's script recovered 30 s after the load, with short and with long memos, in one run each. Shards that the real 0.5.0 had left stuck settled 6,512 entries after a restart on the new build, and took payments again within 22 s.
 - **Cost:** A payment to a full shard gets `UNCERTAIN cause=channel`, and no longer `pending`. Receipts have a new field. A source of release 0.5.0 ignores it, and can fill the destination from 95% to 98%.

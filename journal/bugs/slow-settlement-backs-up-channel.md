@@ -6,4 +6,5 @@
 - **Fix:** A settlement takes up to 512 steps, within [its budget](../step-budget.md). The source delivers nothing while 2,048 rejections await their refunds.
   A shorter list in the receipt would not do, because the source compares the hash of all of them. Several settlements in progress would occupy the executor just as long, and their results could overtake each other.
 - **Test:** `TestReceiptsListFewRejections`, and the mutant `limit-of-receipts`. Only the tester's two scripts, which pass now, check the rate.
+  In one run on four cores of a busy machine, 3,700 of 5,000 requests a second got `ok`, none `pending`, and the rest were refused for an overload. No other number of steps was measured.
 - **Cost:** One settlement of a backlog can occupy the executor 16 times as long, which matters if its accounts are not in memory.
