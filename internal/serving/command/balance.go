@@ -42,6 +42,8 @@ const (
 	sideRefund
 	sideRestoredDebit
 	sideReversedCredit
+	// sideDelayedCredit is sideCredit for a blocked amount that the feed has yet to show.
+	sideDelayedCredit
 )
 
 // resolve returns the account that changes, the other one, and the amount to add.

@@ -2,6 +2,7 @@ package command
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
@@ -53,6 +54,18 @@ type Changes struct {
 	Writes   []WriteChange
 	// collections holds the headers that the transaction writes, by id.
 	collections map[[collectionIDSize]byte]*collection
+	// unpostedCounts counts the transaction's records of reservedUnposted.
+	unpostedCounts map[creditID]int
+}
+
+// creditID identifies a credit within a transaction. A takeover's step has another route than its amount.
+type creditID struct {
+	key, to string
+	amount  int64
+}
+
+func newCreditID(payment PaymentChange) creditID {
+	return creditID{string(payment.Key), string(payment.To), payment.Amount}
 }
 
 // IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences, the progress of channels and the ledger's clock.
@@ -78,7 +91,7 @@ func IsSessionOnly(writes []writeset.Write) bool {
 
 // Decode replaces c with the effects of writes, to whose bytes it then refers.
 func (c *Changes) Decode(writes []writeset.Write) (err error) {
-	c.Payments, c.Writes, c.collections = c.Payments[:0], c.Writes[:0], nil
+	c.Payments, c.Writes, c.collections, c.unpostedCounts = c.Payments[:0], c.Writes[:0], nil, nil
 	if isCleanup(writes) { // Its keys live on in another shard.
 		return nil
 	}
@@ -106,7 +119,20 @@ func (c *Changes) Decode(writes []writeset.Write) (err error) {
 			return err
 		}
 	}
+	if c.unpostedCounts != nil {
+		c.Payments = slices.DeleteFunc(c.Payments, c.takeUnposted)
+	}
 	return nil
+}
+
+// takeUnposted reports whether payment is a credit that the transaction has not posted, once for each record that says so.
+func (c *Changes) takeUnposted(payment PaymentChange) bool {
+	id := newCreditID(payment)
+	if payment.Status != "credited" || c.unpostedCounts[id] == 0 {
+		return false
+	}
+	c.unpostedCounts[id]--
+	return true
 }
 
 func (c *Changes) addValue(key, encoded []byte) error {
@@ -165,7 +191,7 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			}
 		}
 		return err
-	case reservedRefund, reservedCredit, reservedReversal, reservedDebit, reservedHoldEnd:
+	case reservedRefund, reservedCredit, reservedReversal, reservedDebit, reservedHoldEnd, reservedUnposted, reservedDelayedCredit:
 		value, err := decodeValue(encoded)
 		if err := cmp.Or(err, c.addPayment(key[reservedKeySize:], value)); err != nil {
 			return err
@@ -177,8 +203,14 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			step.Status = "sent"
 		case reservedReversal:
 			step.Status, step.Reason = "reversed", step.Status
-		case reservedCredit:
+		case reservedCredit, reservedDelayedCredit:
 			step.Status = "credited"
+		case reservedUnposted:
+			if c.unpostedCounts == nil {
+				c.unpostedCounts = map[creditID]int{}
+			}
+			c.unpostedCounts[newCreditID(*step)]++
+			c.Payments = c.Payments[:len(c.Payments)-1]
 		}
 	}
 	return nil

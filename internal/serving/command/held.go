@@ -62,6 +62,12 @@ func (e *execution) forcePayment(route paymentRoute, entry *channel.Entry, side 
 			return err
 		}
 	}
+	if side == sideCredit && route.number != 0 && e.transaction.FormatVersion().GetFeatures().HasDelayedCreditSteps {
+		side = sideDelayedCredit
+		if err := e.putFeedStep(reservedUnposted, entry); err != nil {
+			return err
+		}
+	}
 	_, _, amount := side.resolve(entry)
 	held, err := e.addHeld(channel.Held{HeldTotal: uint64(amount), BlockedCount: 1})
 	key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{prefixBlocked}, uint64(e.gtid.Sequence)), uint32(held.BlockedCount))
@@ -163,8 +169,8 @@ func (e *execution) retryBlocked(result *ChannelResult) error {
 		isDone := e.primary.isForeign(account) // Both sides of an imposed fork can have it.
 		if isDone {
 			amount = 0
-		} else {
-			isDone, err = e.tryPostAmount(&blocked.entry, blocked.side)
+		} else if isDone, err = e.tryPostAmount(&blocked.entry, blocked.side); isDone && blocked.side == sideDelayedCredit {
+			err = cmp.Or(err, e.putFeedStep(reservedDelayedCredit, &blocked.entry))
 		}
 		if isDone {
 			e.transaction.DeleteElement(key)

@@ -132,6 +132,9 @@ func (e *execution) getHistory() (history gtid.Set) {
 	if e.primary.GetHistory != nil {
 		history = e.primary.GetHistory()
 	}
+	if history.Last().Sequence == 0 && e.gtid.Epoch.Generation() > 0 { // Storage has applied nothing, but every log starts in generation 0.
+		history = history.Extend(gtid.GTID{Epoch: 1, Sequence: 1})
+	}
 	if last := history.Last(); last.Epoch < e.gtid.Epoch {
 		return history.Extend(gtid.GTID{Epoch: e.gtid.Epoch, Sequence: last.Sequence + 1})
 	}

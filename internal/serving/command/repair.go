@@ -68,14 +68,21 @@ func (e *execution) replayOutcome(head *channel.Inbound, number uint64, entry *c
 	if entry.IsTakeover() {
 		return e.applyTakeover(head, paymentRoute{head.ID, number}, entry, reason)
 	}
-	switch _, isTaken, err := e.readTakeoverMark(head, number); {
+	_, isTaken, err := e.readTakeoverMark(head, number)
+	isPosted := false
+	switch {
 	case err != nil || reason != 0 || entry.Kind == channel.KindPromise:
 		return err
 	case isTaken:
-		return e.addHeldTotal(uint64(entry.Amount))
+		err = e.addHeldTotal(uint64(entry.Amount))
+	default:
+		isPosted, err = e.forceCredit(head, number, entry)
 	}
-	isPosted, err := e.forceCredit(head, number, entry)
-	if isPosted && head.Destination != e.primary.Shard { // The feed does not read an heir's journal.
+	// The feed takes the credits from the journal of this shard's own end, and does not read an heir's.
+	switch isOwnEnd := head.Destination == e.primary.Shard; {
+	case isOwnEnd && !isPosted:
+		return cmp.Or(err, e.putFeedStep(reservedUnposted, entry))
+	case !isOwnEnd && isPosted:
 		return cmp.Or(err, e.putStep(reservedCredit, paymentRoute{head.ID, number}, entry, paymentOK))
 	}
 	return err
@@ -267,13 +274,13 @@ func (e *execution) forceDebit(route paymentRoute, entry *channel.Entry, isRejec
 		return err
 	}
 	if isOverridden, err := e.overrideRefusal(route, entry); isOverridden || err != nil {
-		return cmp.Or(err, e.putStep(reservedDebit, route, entry, paymentOK))
+		return cmp.Or(err, e.putFeedStep(reservedDebit, entry))
 	}
 	existing, err := e.readValue(entry.Key)
 	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
 	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
 		result.Unrecorded = append(result.Unrecorded, string(entry.Key))
-		return cmp.Or(err, e.putStep(reservedDebit, route, entry, paymentOK))
+		return cmp.Or(err, e.putFeedStep(reservedDebit, entry))
 	}
 	record := e.newPaymentRecord(newEntryTerms(entry).append(nil, entry.Key), paymentSent)
 	record.route = route

@@ -15,7 +15,9 @@ import (
 //	refund:        reservedPrefix, 'r', route, payment_key -> paymentRecord with the decline
 //	local credit:  reservedPrefix, 'c', route, payment_key -> paymentRecord of a leg that stayed in the shard, or of an overruled rejection
 //	reversal:      reservedPrefix, 'v', route, payment_key -> paymentRecord of an overruled credit
-//	debit:         reservedPrefix, 'd', route, payment_key -> paymentRecord of a restored debit whose key is taken or expired
+//	debit:         reservedPrefix, 'd', sequence as a route, payment_key -> paymentRecord of a restored debit whose key is taken or expired
+//	unposted:      reservedPrefix, 'u', sequence as a route, payment_key -> paymentRecord of a credit that its transaction records, but has not added to a balance
+//	late credit:   reservedPrefix, 'a', sequence as a route, payment_key -> paymentRecord of a blocked credit that has arrived
 //	route:         channel, number (8 bytes)
 
 const (
@@ -28,6 +30,9 @@ const (
 	reservedCredit   = 'c'
 	reservedReversal = 'v'
 	reservedDebit    = 'd'
+	// reservedUnposted hides one credit of its transaction from the feed, and reservedDelayedCredit shows it later.
+	reservedUnposted      = 'u'
+	reservedDelayedCredit = 'a'
 	// reservedInherited is reservedInbound on an heir, whose credits have their own records.
 	reservedInherited = 'e'
 
@@ -70,6 +75,11 @@ func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry,
 	e.reservedSize += len(terms.memo)
 	e.putRecord(newReservedKey(kind, route, entry.Key), e.newPaymentRecord(terms.append(nil, entry.Key), status), payment.encoding == kindTimedPayment)
 	return nil
+}
+
+// putFeedStep is putStep for a record that only the feed reads. A payment can have several, so its key has the transaction's sequence.
+func (e *execution) putFeedStep(kind byte, entry *channel.Entry) error {
+	return e.putStep(kind, paymentRoute{number: uint64(e.gtid.Sequence)}, entry, paymentOK)
 }
 
 // updateRecord gives the record of the payment at key, which is not paymentOK, its present route and status.

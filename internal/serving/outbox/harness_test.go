@@ -49,6 +49,8 @@ type cluster struct {
 	spaceErrors map[int]error
 	// getReceiver, if set, returns the primary to which sender delivers, or nil to drop the delivery.
 	getReceiver func(sender *testShard, destination int) *testShard
+	// onCommit, if set, follows each of the dispatchers' and the repairs' transactions.
+	onCommit func(*testShard)
 	// replaced holds former primaries that keep running.
 	replaced []*testShard
 }
@@ -120,6 +122,9 @@ func (s *testShard) commit(call *command.Call) *command.ChannelResult {
 	// These are the executor's limits, in proportion.
 	if budget := cmp.Or(s.cluster.stepBudget, command.DefaultStepBudget); s.store.ReadSize > 256*budget || s.store.Writes.Size() > 28*budget {
 		s.cluster.Fatalf("call=%s has read_size=%d and write_size=%d with step_budget=%d", call.Name(), s.store.ReadSize, s.store.Writes.Size(), budget)
+	}
+	if call.IsWrite() && s.cluster.onCommit != nil {
+		s.cluster.onCommit(s)
 	}
 	if call.IsWrite() {
 		s.dispatcher.HandleEntries(s.store.GetInterpreter().GetEntries())

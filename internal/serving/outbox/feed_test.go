@@ -1,0 +1,84 @@
+package outbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
+)
+
+// recordCredits returns the list to which the keys of all later `credited` lines of every shard's feed are added.
+func (c *cluster) recordCredits() *[]string {
+	keys := new([]string)
+	c.onCommit = func(s *testShard) {
+		var writes []writeset.Write
+		for iterator := writeset.NewIterator(s.store.Pending()); iterator.Next(); {
+			writes = append(writes, iterator.Write)
+		}
+		var changes command.Changes
+		if err := changes.Decode(writes); err != nil {
+			c.Fatal(err)
+		}
+		for _, payment := range changes.Payments {
+			if payment.Status == "credited" {
+				*keys = append(*keys, string(payment.Key[len("{a}"):]))
+			}
+		}
+	}
+	return keys
+}
+
+func (c *cluster) expectCredits(actual *[]string, expected ...string) {
+	c.Helper()
+	if !slices.Equal(slices.Sorted(slices.Values(*actual)), expected) {
+		c.Fatalf("the feeds have credited=%q, expected %q", *actual, expected)
+	}
+}
+
+func TestFeedsCreditOnceAfterAnImposedFork(t *testing.T) {
+	for _, splitTags := range [][]string{{"{1}"}, {"{1}", "{1}"}} {
+		c := newCluster(t)
+		c.loseFork(splitTags...)
+		credited := c.recordCredits()
+		c.repairAll(allShards)
+		c.expectBalances(70, 100, 126, 104)
+		c.expectCredits(credited, "p", "q")
+	}
+}
+
+func TestFeedShowsABlockedCreditOnceItArrives(t *testing.T) {
+	for _, tag := range []string{"{0b}", "{1}"} {
+		c := newCluster(t)
+		credited := c.recordCredits()
+		c.isLost = dropTo(2)
+		c.expect(formatAtomic("legs", "TRANSFER {0}l1 {0}a "+tag+"a 1", "TRANSFER {0}l2 {0}a {2}a 2"), "*3 pending @0 *0")
+		c.expect("SET "+tag+"a text", "+OK")
+		c.isLost = nil
+		c.run(time.Minute)
+		c.expectCredits(credited, "l2")
+		c.expect("SET "+tag+"a 5", "+OK")
+		c.run(15 * time.Second)
+		c.expectCredits(credited, "l1", "l2")
+	}
+}
+
+// The source's survivor has crashed before its storage first flushed, and executes before that has applied a frame.
+func TestHeirWaitsForASourceWhoseStorageHasAppliedNothing(t *testing.T) {
+	c := newCluster(t)
+	forceFailovers := c.saveUnsplitShard(1)
+	c.expect("TRANSFER {1}r {1}a {2}a 4", "*3 ok @1 @2")
+	c.split("{1}")
+	c.publishSplits()
+	forceFailovers()
+	history := c.shards[1].history
+	c.shards[1].history = gtid.Set{}
+	c.run(5 * time.Second)
+	c.shards[1].history = history
+	c.expect("TRANSFER {1}r {1}a {2}a 4", "-CHANNEL ...")
+	c.repairAll(allShards)
+	c.expect("TRANSFER {1}r {1}a {2}a 4", "*3 duplicate ...")
+	c.expectBalances(100, 100, 96, 104)
+}
