@@ -3,11 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/reconcile"
 	"example.com/cascade/internal/model/channel"
@@ -20,8 +23,9 @@ status is 0 only then.
 A forced failover can lose one half of a payment. The two shards then accept no
 further payments from that payer's shard to that payee's, and this command lists
 each half payment. --repair replays each lost credit, and restores each lost debit
-with its payment record, even if that overdraws the payer. It is safe to interrupt
-and to repeat. With --dry-run it only lists what it would repair.
+with its payment record, even if that overdraws the payer. It then lists the
+overdrawn accounts. It is safe to interrupt and to repeat. With --dry-run it only
+lists what it would repair.
 
 The command also fails if a forced failover has left the two shards of a split
 with different transactions from before it, and names their range. No repair finds
@@ -49,6 +53,8 @@ func newReconcileCommand() *cobra.Command {
 type reconcileResult struct {
 	adminapi.Operation
 	HalfPayments []reconcile.HalfPayment `json:"half_payments"`
+	// RepairWarnings is nil unless a repair has succeeded.
+	*channel.RepairWarnings
 }
 
 // halfPaymentList prints the half payments of a reconciliation, which are too many for the operation itself. With isJSON it collects them.
@@ -109,10 +115,39 @@ func (l *halfPaymentList) printResult(command *cobra.Command, operation adminapi
 	for _, loss := range l.addLosses(command.Context(), operation) {
 		command.PrintErrf("warning: the payment_count=%d half payments of channel=%s are repaired, and were not listed before that\n", loss.Count, loss.ID)
 	}
+	warnings, err := l.readRepairWarnings(command, operation)
 	if l.isJSON {
-		return cmp.Or(writeJSON(l.output, reconcileResult{operation, l.payments}), l.err)
+		return cmp.Or(writeJSON(l.output, reconcileResult{operation, l.payments, warnings}), l.err, err)
 	}
-	return cmp.Or(printOperation(l.output, operation, false), l.err)
+	printErr := printOperation(l.output, operation, false)
+	if warnings != nil {
+		for _, overdraft := range warnings.Overdrafts {
+			fmt.Fprintf(l.output, "warning: a repair has left a negative balance: account=%q balance=%d available=%d\n", overdraft.Account, overdraft.Balance, overdraft.Available)
+		}
+		for _, key := range warnings.Unrecorded {
+			fmt.Fprintf(l.output, "warning: a restored debit has no record, because its key is in use or has expired: key=%q\n", key)
+		}
+	}
+	return cmp.Or(printErr, l.err, err)
+}
+
+// readRepairWarnings returns nil unless operation is a repair that has succeeded: any step may still credit an overdrawn account.
+func (l *halfPaymentList) readRepairWarnings(command *cobra.Command, operation adminapi.Operation) (*channel.RepairWarnings, error) {
+	if !operation.Request.Repair || operation.State != adminapi.StateSucceeded {
+		return nil, nil
+	}
+	warnings := &channel.RepairWarnings{Overdrafts: []channel.Overdraft{}, Unrecorded: []string{}}
+	for _, step := range operation.Steps {
+		err := l.client.AppendRepairWarnings(command.Context(), step.Shard, warnings)
+		if response, isResponse := errors.AsType[*jsonhttp.Error](err); isResponse && response.StatusCode == http.StatusForbidden {
+			command.PrintErrln("warning: only an operator account can list the accounts that the repair has overdrawn")
+			return nil, nil
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the repair is complete; repeat the command to list the overdrawn accounts of shard=%d: %w", step.Shard, err)
+		}
+	}
+	return warnings, nil
 }
 
 func describeReconciliation(report *adminapi.Reconciliation) []string {
@@ -129,12 +164,6 @@ func describeReconciliation(report *adminapi.Reconciliation) []string {
 			state = "repaired"
 		}
 		lines = append(lines, fmt.Sprintf("%s: %d payments to shard %d with amount=%d have lost their %s", state, loss.Count, loss.Destination, loss.Amount, loss.Half))
-		if len(loss.Overdrafts.Keys) > 0 {
-			lines = append(lines, "warning: restored debits have left a negative balance in "+loss.Overdrafts.String())
-		}
-		if len(loss.Unrecorded.Keys) > 0 {
-			lines = append(lines, "warning: restored debits have no record, because their key is in use or has expired: "+loss.Unrecorded.String())
-		}
 	}
 	return lines
 }

@@ -23,6 +23,7 @@ func (h *Host) registerReconciliation(mux *http.ServeMux) {
 	mux.Handle("POST "+nodeapi.AuditPath, jsonhttp.Handle(h.serveAudit))
 	mux.Handle("POST "+nodeapi.HalfPaymentsPath, jsonhttp.Handle(h.serveHalfPayments))
 	mux.Handle("POST "+nodeapi.RepairPath, jsonhttp.Handle(h.serveRepair))
+	mux.Handle("POST "+nodeapi.RepairWarningsPath, jsonhttp.Handle(h.serveRepairWarnings))
 }
 
 func (h *Host) serveChannels(request *http.Request) (channel.State, error) {
@@ -164,14 +165,14 @@ func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, 
 		if err != nil {
 			return result, jsonhttp.Errorf(http.StatusConflict, "repair channel=%s: %v", repair.ID, err)
 		}
-		if err := h.executeRepair(request, repair.ID, call, &result); err != nil {
+		if err := h.executeRepair(request, call); err != nil {
 			return result, err
 		}
 	}
 	return result, nil
 }
 
-func (h *Host) executeRepair(request *http.Request, id channel.ID, call *command.Call, result *nodeapi.RepairResult) error {
+func (h *Host) executeRepair(request *http.Request, call *command.Call) error {
 	r := h.runtime.Load()
 	if r == nil {
 		return errOpening
@@ -181,13 +182,21 @@ func (h *Host) executeRepair(request *http.Request, id channel.ID, call *command
 		if err := r.executor.ExecuteCall(request.Context(), call); err != nil {
 			return err
 		}
-		if len(outcome.Overdrafts)+len(outcome.Unrecorded) > 0 {
-			h.Logger.Warn("restored debits need attention", "channel", id, "overdrawn_accounts", outcome.Overdrafts, "unrecorded_payments", outcome.Unrecorded)
-		}
-		result.Overdrafts, result.Unrecorded = append(result.Overdrafts, outcome.Overdrafts...), append(result.Unrecorded, outcome.Unrecorded...)
 	}
 	if outcome.Err != nil {
 		return jsonhttp.Errorf(http.StatusConflict, "%v", outcome.Err)
 	}
 	return nil
+}
+
+func (h *Host) serveRepairWarnings(request *http.Request) (page channel.RepairWarningPage, err error) {
+	asked, err := jsonhttp.Decode[channel.RepairWarningRequest](request)
+	if err != nil {
+		return page, err
+	}
+	call := command.NewRepairWarningsCall(asked.Cursor)
+	if err := h.executeRepair(request, call); err != nil {
+		return page, err
+	}
+	return call.GetChannelResult().Warnings, nil
 }

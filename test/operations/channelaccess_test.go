@@ -3,6 +3,8 @@ package operations
 import (
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -78,11 +80,21 @@ func TestViewerGetsNoKeyOfOverdrawnAccount(t *testing.T) {
 	l.pay(newPayment("{ann}", "{ann}empty", 7))
 	l.pay(newPayment("{ann}empty", "{bob}", 7))
 	l.forceFailover(0)
-	l.run("reconcile --repair --id repair", "{ann}empty")
+	l.run("reconcile --repair --id repair", `negative balance: account="{ann}empty" balance=-7`)
+	l.run("reconcile --repair", `negative balance: account="{ann}empty" balance=-7`)
 	for account, expected := range map[string]bool{"admin": true, "viewer": false} {
 		output, err := l.try("operations wait repair --json --operator " + account)
 		if err != nil || !strings.Contains(output, `"repaired": true`) || strings.Contains(output, "{ann}") != expected {
 			t.Errorf("account=%s got output=%s and error=%v, expected has_key=%t", account, output, err, expected)
+		}
+	}
+	paths, err := filepath.Glob(filepath.Join(l.Directory, "logs", "*.log"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("paths=%q error=%v, expected the logs", paths, err)
+	}
+	for _, path := range paths {
+		if contents, err := os.ReadFile(path); err != nil || strings.Contains(string(contents), "{ann}") {
+			t.Errorf("path=%s has an account's key, or error=%v", path, err)
 		}
 	}
 }

@@ -2,15 +2,17 @@ package adminapi
 
 import (
 	"context"
-	"fmt"
 	"net/http"
-	"slices"
 
 	"example.com/cascade/internal/control/reconcile"
+	"example.com/cascade/internal/model/channel"
 )
 
 // HalfPaymentsPath takes a reconcile.Loss, and serves an operator the first reconcile.HalfPaymentPage of it.
 const HalfPaymentsPath = "/v1/half-payments"
+
+// RepairWarningsPath takes a channel.RepairWarningRequest, and serves an operator its channel.RepairWarningPage.
+const RepairWarningsPath = "/v1/repair-warnings"
 
 // Reconciliation accounts for the payments that one shard has sent to the others.
 type Reconciliation struct {
@@ -26,36 +28,6 @@ type Reconciliation struct {
 type ChannelLoss struct {
 	reconcile.Loss
 	IsRepaired bool `json:"repaired"`
-	// Overdrafts are accounts that a restored debit has left negative. Unrecorded are payments whose key was in use or had expired.
-	Overdrafts KeySample `json:"overdrafts,omitzero"`
-	Unrecorded KeySample `json:"unrecorded,omitzero"`
-}
-
-// KeySample holds the start of a list of keys, because an operation is one value in the store. The source's primary logs all of them.
-type KeySample struct {
-	Keys        []string `json:"keys"`
-	IsTruncated bool     `json:"truncated,omitempty"`
-}
-
-// Add adds the keys that are new and fit.
-func (s *KeySample) Add(keys []string) {
-	const maxCount, maxKeySize = 5, 100
-	for _, key := range keys {
-		switch key = key[:min(len(key), maxKeySize)]; {
-		case slices.Contains(s.Keys, key):
-		case len(s.Keys) == maxCount:
-			s.IsTruncated = true
-		default:
-			s.Keys = append(slices.Clip(s.Keys), key)
-		}
-	}
-}
-
-func (s KeySample) String() string {
-	if s.IsTruncated {
-		return fmt.Sprintf("%q and others, which the primary has logged", s.Keys)
-	}
-	return fmt.Sprintf("%q", s.Keys)
 }
 
 // VisitHalfPayments calls visit for each half payment of loss, which must not be repaired yet.
@@ -63,4 +35,15 @@ func (c *Client) VisitHalfPayments(ctx context.Context, loss reconcile.Loss, vis
 	return loss.VisitHalfPayments(func(unread reconcile.Loss) (reconcile.HalfPaymentPage, error) {
 		return call[reconcile.HalfPaymentPage](ctx, c, http.MethodPost, HalfPaymentsPath, unread)
 	}, visit)
+}
+
+// AppendRepairWarnings adds all those of shard to warnings.
+func (c *Client) AppendRepairWarnings(ctx context.Context, shard int, warnings *channel.RepairWarnings) error {
+	for request := (channel.RepairWarningRequest{Shard: shard}); ; {
+		page, err := call[channel.RepairWarningPage](ctx, c, http.MethodPost, RepairWarningsPath, request)
+		warnings.Overdrafts, warnings.Unrecorded = append(warnings.Overdrafts, page.Overdrafts...), append(warnings.Unrecorded, page.Unrecorded...)
+		if request.Cursor = page.Next; err != nil || len(page.Next) == 0 {
+			return err
+		}
+	}
 }

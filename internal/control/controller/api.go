@@ -23,6 +23,7 @@ func (c *controller) buildHandler() http.Handler {
 	protected.Handle("POST /v1/operations/{id}/cancel", jsonhttp.Handle(deferToCharge(c, c.handleCancel)))
 	protected.Handle("POST /v1/format-hold", jsonhttp.Handle(requireCharge(c, c.handleFormatHold)))
 	protected.Handle("POST "+adminapi.HalfPaymentsPath, jsonhttp.Handle(requireCharge(c, c.handleHalfPayments)))
+	protected.Handle("POST "+adminapi.RepairWarningsPath, jsonhttp.Handle(requireCharge(c, c.handleRepairWarnings)))
 	protected.Handle("GET /v1/identity", jsonhttp.Handle(func(request *http.Request) (adminapi.Identity, error) {
 		return getIdentity(request), nil
 	}))

@@ -158,7 +158,7 @@ func (a *channelAudit) listLosses() (losses []reconcile.Loss) {
 	return losses
 }
 
-// handleHalfPayments refuses a viewer, because no other route shows an application's data.
+// handleHalfPayments refuses a viewer, because it shows an application's data.
 func (c *controller) handleHalfPayments(request *http.Request) (page reconcile.HalfPaymentPage, err error) {
 	if err := requireOperator(request); err != nil {
 		return page, err
@@ -171,4 +171,21 @@ func (c *controller) handleHalfPayments(request *http.Request) (page reconcile.H
 		return page, jsonhttp.Errorf(http.StatusBadRequest, "channel=%s after=%d last=%d: expected existing shards and some entries", loss.ID, loss.After, loss.Last)
 	}
 	return c.readHalfPayments(request.Context(), loss)
+}
+
+// handleRepairWarnings refuses a viewer too.
+func (c *controller) handleRepairWarnings(request *http.Request) (page channel.RepairWarningPage, err error) {
+	if err := requireOperator(request); err != nil {
+		return page, err
+	}
+	asked, err := jsonhttp.Decode[channel.RepairWarningRequest](request)
+	if err != nil {
+		return page, err
+	}
+	if _, isKnown := c.fleet.getLatest()[asked.Shard]; !isKnown {
+		return page, jsonhttp.Errorf(http.StatusBadRequest, "shard=%d does not exist", asked.Shard)
+	}
+	return callPrimary(request.Context(), c, asked.Shard, func(ctx context.Context, address string) (channel.RepairWarningPage, error) {
+		return c.nodes.ListRepairWarnings(ctx, address, asked)
+	})
 }

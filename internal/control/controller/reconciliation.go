@@ -120,10 +120,10 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 	for len(audit.listLosses()) > 0 || audit.outbound.Stop != "" || audit.awaitsReceipt || audit.outbound.Settled.Number < report.Last {
 		switch t.setDetail(fmt.Sprintf("waiting for channel %s to reopen", id)); {
 		case audit.loss != nil:
-			err = t.applyRepairs(ctx, audit.loss.GetLoser(), *audit.loss, nil, report)
+			err = t.applyRepairs(ctx, audit.loss.GetLoser(), *audit.loss, nil)
 		case len(audit.heirLosses) > 0:
 			lost := audit.heirLosses[0]
-			err = t.applyRepairs(ctx, lost.Shard, lost.Loss, lost.Required, report)
+			err = t.applyRepairs(ctx, lost.Shard, lost.Loss, lost.Required)
 		case audit.outbound.Stop == channel.StopFenced:
 			_, err = t.sendRepair(ctx, id.Destination, nodeapi.RepairRequest{Half: reconcile.HalfCredit, Range: reconcile.Range{ID: id}})
 		case audit.outbound.Stop == channel.StopDiverged && audit.awaitsReceipt: // The source has not seen the repair yet.
@@ -142,15 +142,13 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 }
 
 // applyRepairs makes shard fetch and apply the entries of loss. heirRange is nil unless that is an heir.
-func (t *task) applyRepairs(ctx context.Context, shard int, loss reconcile.Loss, heirRange *channel.HeirRange, report *adminapi.ChannelLoss) error {
+func (t *task) applyRepairs(ctx context.Context, shard int, loss reconcile.Loss, heirRange *channel.HeirRange) error {
 	for unread := loss.Range; !unread.IsEmpty(); {
 		t.setDetail(fmt.Sprintf("repairing lost %ss of channel %s: %d entries remain", loss.Half, loss.ID, unread.Last-unread.After))
 		result, err := t.sendRepair(ctx, shard, nodeapi.RepairRequest{Half: loss.Half, Range: unread, HeirRange: heirRange})
 		if err != nil {
 			return err
 		}
-		report.Overdrafts.Add(result.Overdrafts)
-		report.Unrecorded.Add(result.Unrecorded)
 		unread.After = result.Last
 	}
 	return nil

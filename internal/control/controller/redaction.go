@@ -15,13 +15,6 @@ func redactOperation(request *http.Request, operation adminapi.Operation) admina
 	operation.Steps = slices.Clone(operation.Steps)
 	for index := range operation.Steps {
 		step := &operation.Steps[index]
-		if step.Reconciliation != nil {
-			step.Reconciliation = new(*step.Reconciliation)
-			step.Reconciliation.Losses = slices.Clone(step.Reconciliation.Losses)
-			for index, loss := range step.Reconciliation.Losses {
-				step.Reconciliation.Losses[index] = adminapi.ChannelLoss{Loss: loss.Loss, IsRepaired: loss.IsRepaired}
-			}
-		}
 		if step.Verification != nil {
 			step.Verification = new(*step.Verification)
 			step.Verification.Damaged = nil

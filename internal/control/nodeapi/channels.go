@@ -23,6 +23,8 @@ const (
 	HalfPaymentsPath = "/v1/channels/half-payments"
 	// RepairPath takes a RepairRequest.
 	RepairPath = "/v1/channels/repair-range"
+	// RepairWarningsPath takes a channel.RepairWarningRequest, and serves its channel.RepairWarningPage.
+	RepairWarningsPath = "/v1/channels/repair-warnings"
 )
 
 // RepairRequest makes one end of a channel read the start of Range from the journal that has it, and apply what continues that end.
@@ -34,13 +36,10 @@ type RepairRequest struct {
 	HeirRange *channel.HeirRange `json:"heir_range,omitempty"`
 }
 
-// RepairResult lists the accounts that a restored debit has left with a negative
-// balance, and the payments whose record could not be restored because their key is in use or has expired.
+// RepairResult answers a RepairRequest.
 type RepairResult struct {
 	// Last is the number up to which the Range is repaired.
-	Last       uint64   `json:"last"`
-	Overdrafts []string `json:"overdrafts,omitempty"`
-	Unrecorded []string `json:"unrecorded,omitempty"`
+	Last uint64 `json:"last"`
 }
 
 // GetChannels returns a primary's ends of its two channels with peer.
@@ -71,4 +70,9 @@ func (c *Client) ListHalfPayments(ctx context.Context, address string, loss reco
 // RepairChannel returns once the start of request has committed.
 func (c *Client) RepairChannel(ctx context.Context, address string, request RepairRequest) (RepairResult, error) {
 	return jsonhttp.Call[RepairResult](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+RepairPath, request)
+}
+
+// ListRepairWarnings returns a page from the primary of the shard of request.
+func (c *Client) ListRepairWarnings(ctx context.Context, address string, request channel.RepairWarningRequest) (channel.RepairWarningPage, error) {
+	return jsonhttp.Call[channel.RepairWarningPage](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+RepairWarningsPath, request)
 }

@@ -25,11 +25,6 @@ func (b balance) getCurrency() []byte {
 	return b.account.currency
 }
 
-// isOverdrawn reports whether the balance is below 0, or that of an account below its floor.
-func (b balance) isOverdrawn() bool {
-	return b.account == nil && b.amount < 0 || b.account != nil && b.amount < min(b.account.floor, 0)
-}
-
 // postingSide says which account of a payment changes, and in which direction.
 type postingSide uint8
 

@@ -41,9 +41,8 @@ type ChannelResult struct {
 	NeedsMoreSteps bool
 	// Finished lists the groups that the call has ended.
 	Finished []FinishedGroup
-	// Overdrafts lists the accounts that a restore has left below zero, and Unrecorded
-	// the payment keys whose record it could not write, because they are in use or expired.
-	Overdrafts, Unrecorded []string
+	// Warnings is the result of NewRepairWarningsCall.
+	Warnings channel.RepairWarningPage
 }
 
 // FinishedGroup is the end of a request with several legs.

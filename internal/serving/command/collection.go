@@ -39,6 +39,7 @@ const (
 	prefixVoid          byte = 0x23
 	prefixReplay        byte = 0x24
 	prefixHeirRange     byte = 0x25
+	prefixRepairNote    byte = 0x26
 
 	prefixLedgerClock byte = 0x30
 	prefixHoldBucket  byte = 0x31

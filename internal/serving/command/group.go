@@ -238,7 +238,7 @@ func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Ou
 // A release also waits while the disk is exhausted.
 func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
 	if len(progress.promises) == 0 && !progress.isReleased {
-		if isWaiting, err := e.restoreRefundedLegs(group, progress, result); isWaiting || err != nil {
+		if isWaiting, err := e.restoreRefundedLegs(group, progress); isWaiting || err != nil {
 			return isWaiting, err
 		}
 		legs, err := e.listLegs(group)

@@ -40,7 +40,7 @@ func NewHeirRepairCall(required channel.HeirRange, batch channel.Batch) (*Call, 
 		case required.IsCredit:
 			return e.inheritCredits(required.ID, rest)
 		}
-		return e.inheritDebits(required.ID, rest, result)
+		return e.inheritDebits(required.ID, rest)
 	})
 	call.mayWriteAnyKey = true
 	return call, batch.Entries.Check()
@@ -137,7 +137,7 @@ func (e *execution) inheritCredits(id channel.ID, batch channel.Batch) error {
 }
 
 // inheritDebits restores this shard's debits among the credited entries of a batch of an ancestor's channel id. A takeover then completes each.
-func (e *execution) inheritDebits(id channel.ID, batch channel.Batch, result *ChannelResult) error {
+func (e *execution) inheritDebits(id channel.ID, batch channel.Batch) error {
 	route := paymentRoute{id, batch.Previous.Number}
 	for entry := range batch.Entries.List() {
 		if route.number++; !isCredited(entry, batch.Rejected.FindReason(route.number)) || e.primary.isForeign(entry.From) {
@@ -145,7 +145,7 @@ func (e *execution) inheritDebits(id channel.ID, batch channel.Batch, result *Ch
 		}
 		takeover := *entry
 		takeover.Origin = cmp.Or(entry.Origin, channel.Origin{Source: id.Source, Number: route.number})
-		isVoid, err := e.restoreEntry(route, &takeover, 0, result)
+		isVoid, err := e.restoreEntry(route, &takeover, 0)
 		if err == nil && !isVoid {
 			err = e.putDisplaced(route, &takeover)
 		}

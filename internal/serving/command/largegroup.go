@@ -9,7 +9,7 @@ import (
 // That keeps its payments pending, and prevents its release.
 
 // restoreLargeGroup debits some legs of such a group, and reports whether entry has to wait for a later call.
-func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reason, result *ChannelResult) (isWaiting bool, err error) {
+func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reason) (isWaiting bool, err error) {
 	if len(entry.Legs) <= e.primary.getStepBudget() || reason == channel.ReasonMoved || e.primary.isForeign(entry.From) {
 		return false, nil
 	}
@@ -32,7 +32,7 @@ func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reaso
 		if isWaiting && e.isBudgetSpent() {
 			break
 		}
-		if err := e.restoreLeg(entry.Group, int(*count), leg, result); err != nil {
+		if err := e.restoreLeg(entry.Group, int(*count), leg); err != nil {
 			return false, err
 		}
 		*count, isWaiting = index, true

@@ -28,13 +28,13 @@ func (e *execution) findRecordOfEntry(entry *channel.Entry) (record paymentRecor
 
 // restoreGroup restores the legs of the group of entry, if that is lost. Each was promised. Those that
 // no destination turns out to have are released again once all their channels are open.
-func (e *execution) restoreGroup(entry *channel.Entry, result *ChannelResult) error {
+func (e *execution) restoreGroup(entry *channel.Entry) error {
 	if _, found, err := e.readGroup(entry.Group); found || err != nil || len(entry.Legs) == 0 {
 		return err
 	}
 	index := 0
 	for leg := range entry.Legs.List() {
-		if err := e.restoreLeg(entry.Group, index, leg, result); err != nil {
+		if err := e.restoreLeg(entry.Group, index, leg); err != nil {
 			return err
 		}
 		index++
@@ -44,20 +44,20 @@ func (e *execution) restoreGroup(entry *channel.Entry, result *ChannelResult) er
 }
 
 // restoreLeg debits leg and holds it at index in group, unless another request has debited it and was not refunded.
-func (e *execution) restoreLeg(group uint64, index int, leg *channel.Entry, result *ChannelResult) error {
+func (e *execution) restoreLeg(group uint64, index int, leg *channel.Entry) error {
 	isAdopted, err := e.adoptDebit(newGroupRoute(group), leg)
 	if err == nil && !isAdopted {
 		record, found, findErr := e.findRecordOfEntry(leg)
 		if findErr != nil || found && !record.status.isDecline() {
 			return findErr
 		}
-		err = e.forceDebit(newGroupRoute(group), leg, false, result)
+		err = e.forceDebit(newGroupRoute(group), leg)
 	}
 	return cmp.Or(err, e.putLegs(group, index, []channel.Entry{*leg}))
 }
 
 // restoreRefundedLegs restores the legs that restoreLeg has left to other requests, and that were refunded since. isWaiting says that one may still be.
-func (e *execution) restoreRefundedLegs(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
+func (e *execution) restoreRefundedLegs(group uint64, progress groupProgress) (isWaiting bool, err error) {
 	index := -1
 	for leg := range progress.restoredLegs.List() {
 		index++
@@ -68,7 +68,7 @@ func (e *execution) restoreRefundedLegs(group uint64, progress groupProgress, re
 		case record.status == paymentSent:
 			isWaiting = true
 		case record.status.isDecline():
-			if err := e.restoreLeg(group, index, leg, result); err != nil {
+			if err := e.restoreLeg(group, index, leg); err != nil {
 				return false, err
 			}
 		}

@@ -97,7 +97,7 @@ func (e *execution) reverseCredit(route paymentRoute, entry *channel.Entry, reas
 	if isPosted, err := e.postCredit(paymentRoute{}, entry, sideReversedCredit, route.Destination != e.primary.Shard); !isPosted || err != nil {
 		return err
 	}
-	return e.putStep(reservedReversal, route, entry, status)
+	return cmp.Or(e.noteIfOverdrawn(entry.To), e.putStep(reservedReversal, route, entry, status))
 }
 
 // overruleOutcome changes the balance for the entry at route, whose outcome is settled instead of decided.
@@ -179,7 +179,7 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 		}
 		for entry := range rest.Entries.List() {
 			if result.NeedsMoreSteps = !e.startStep(); !result.NeedsMoreSteps {
-				if result.NeedsMoreSteps, err = e.restoreLargeGroup(entry, rest.Rejected.FindReason(head.Sent.Number+1), result); err != nil {
+				if result.NeedsMoreSteps, err = e.restoreLargeGroup(entry, rest.Rejected.FindReason(head.Sent.Number+1)); err != nil {
 					return err
 				}
 			}
@@ -188,7 +188,7 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 				break
 			}
 			route := e.appendEntry(head, entry)
-			isVoid, err := e.restoreEntry(route, entry, rest.Rejected.FindReason(route.number), result)
+			isVoid, err := e.restoreEntry(route, entry, rest.Rejected.FindReason(route.number))
 			if isVoid {
 				e.putVoid(route)
 				err = cmp.Or(err, e.addHeldTotal(-entry.GetMovedAmount()))
@@ -205,7 +205,7 @@ func NewRestoreCall(id channel.ID, batch channel.Batch) (*Call, error) {
 }
 
 // restoreEntry makes route carry the payment of entry, which its destination has decided with reason, unless isVoid.
-func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reason channel.Reason, result *ChannelResult) (isVoid bool, err error) {
+func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reason channel.Reason) (isVoid bool, err error) {
 	if displaced, found, err := e.findDisplaced(entry); found || err != nil {
 		return false, cmp.Or(err, e.placeDisplaced(displaced, route, entry))
 	}
@@ -229,14 +229,14 @@ func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reaso
 		}
 	}
 	if entry.Kind == channel.KindPromisedCredit {
-		if err := e.restoreGroup(entry, result); err != nil {
+		if err := e.restoreGroup(entry); err != nil {
 			return false, err
 		}
 		if isHeld, err := e.takeHeldLeg(route, entry); isHeld || err != nil {
 			return false, err
 		}
 	}
-	return false, e.restoreDebit(route, entry, reason != 0, result)
+	return false, e.restoreDebit(route, entry)
 }
 
 // isSent reports whether the payment of entry is debited, and not a leg that its group still holds. A deleted record counts as that.
@@ -254,23 +254,16 @@ func (e *execution) isSent(entry *channel.Entry) (bool, error) {
 	return route != paymentRoute{}, cmp.Or(recordErr, err)
 }
 
-func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
+func (e *execution) restoreDebit(route paymentRoute, entry *channel.Entry) error {
 	if isAdopted, err := e.adoptDebit(route, entry); isAdopted || err != nil {
 		return err
 	}
-	return e.forceDebit(route, entry, isRejected, result)
+	return e.forceDebit(route, entry)
 }
 
 // forceDebit debits entry whatever the balance, and makes its key lead to route if it can.
-func (e *execution) forceDebit(route paymentRoute, entry *channel.Entry, isRejected bool, result *ChannelResult) error {
-	if err := cmp.Or(e.restoreCapture(entry), e.forceAmount(entry, sideRestoredDebit)); err != nil {
-		return err
-	}
-	payer, _, err := e.getBalance(entry.From, &e.payer, paymentUnknownFrom)
-	if payer.isOverdrawn() && !isRejected && !slices.Contains(result.Overdrafts, string(entry.From)) {
-		result.Overdrafts = append(result.Overdrafts, string(entry.From))
-	}
-	if err != nil {
+func (e *execution) forceDebit(route paymentRoute, entry *channel.Entry) error {
+	if err := cmp.Or(e.restoreCapture(entry), e.forceAmount(entry, sideRestoredDebit), e.noteIfOverdrawn(entry.From)); err != nil {
 		return err
 	}
 	if isOverridden, err := e.overrideRefusal(route, entry); isOverridden || err != nil {
@@ -279,7 +272,7 @@ func (e *execution) forceDebit(route paymentRoute, entry *channel.Entry, isRejec
 	existing, err := e.readValue(entry.Key)
 	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
 	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
-		result.Unrecorded = append(result.Unrecorded, string(entry.Key))
+		e.putRepairNote(noteUnrecorded, entry.Key)
 		return cmp.Or(err, e.putFeedStep(reservedDebit, entry))
 	}
 	record := e.newPaymentRecord(newEntryTerms(entry).append(nil, entry.Key), paymentSent)

@@ -268,11 +268,11 @@ func (c *cluster) readEnds(destination int) (channel.Outbound, channel.Inbound) 
 }
 
 // repair gives each end of the channel from shard 0 to destination what it has lost, twice.
-func (c *cluster) repair(destination int) (overdrafts []string) {
-	return c.repairChannel(0, destination)
+func (c *cluster) repair(destination int) {
+	c.repairChannel(0, destination)
 }
 
-func (c *cluster) repairChannel(source, destination int) (overdrafts []string) {
+func (c *cluster) repairChannel(source, destination int) {
 	id := channel.ID{Source: source, Destination: destination}
 	outbound, inbound := c.readChannels(source).FindOutbound(id), c.readChannels(destination).FindInbound(id)
 	for range 2 {
@@ -280,11 +280,10 @@ func (c *cluster) repairChannel(source, destination int) (overdrafts []string) {
 			c.commitRepair(destination, command.NewReplayCall, id, batch)
 		}
 		for _, batch := range c.readJournal(destination, id, outbound.Settled.Number) {
-			overdrafts = append(overdrafts, c.commitRepair(source, command.NewRestoreCall, id, batch).Overdrafts...)
+			c.commitRepair(source, command.NewRestoreCall, id, batch)
 		}
 	}
 	c.repairHeirs(id)
-	return overdrafts
 }
 
 func (c *cluster) listHeirLosses(id channel.ID) []reconcile.HeirLoss {

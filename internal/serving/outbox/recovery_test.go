@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,10 +25,9 @@ func TestLostDebitsStopTheChannelUntilTheyAreRestored(t *testing.T) {
 	c.expect("TRANSFER {0}lost {0}a {1}a 60 MEMO rent", "-CHANNEL lost_debits") // Not INSUFFICIENT, which would be final.
 	c.expect(formatAtomic("legs", "TRANSFER {0}l1 {0}a {2}a 1", "TRANSFER {0}l2 {0}a {1}a 1"), "-CHANNEL lost_debits")
 
-	if overdrafts := c.repair(1); !slices.Equal(overdrafts, []string{tags.Replace("{0}a")}) {
-		t.Errorf("overdrafts=%q, expected the payer", overdrafts)
-	}
+	c.repair(1)
 	c.run(2 * time.Second)
+	c.expectOverdrafts(0, channel.Overdraft{Account: "{0}a", Balance: -11, Available: -11})
 	c.expectBalances(-11, 100, 161, 150)
 	c.expect("TRANSFER {0}lost {0}a {1}a 60 MEMO rent", "*3 duplicate @0 @1")
 	c.expect("TRANSFER {0}rejected {0}a {1}unknown 5", "-NOACCOUNT ...")
@@ -400,14 +398,15 @@ func TestFeedShowsARestoredDebitThatHasNoRecord(t *testing.T) {
 	c.run(time.Second)
 	c.expect("SET {0}p taken", "+OK")
 	id := channel.ID{Destination: 1}
-	result := c.commitRepair(0, command.NewRestoreCall, id, c.readJournal(1, id, 0)[0])
+	c.commitRepair(0, command.NewRestoreCall, id, c.readJournal(1, id, 0)[0])
 	var writes []writeset.Write
 	for iterator := writeset.NewIterator(c.shards[0].store.Pending()); iterator.Next(); {
 		writes = append(writes, iterator.Write)
 	}
 	var changes command.Changes
-	if err := changes.Decode(writes); err != nil || len(result.Unrecorded) != 1 || len(changes.Payments) != 1 || changes.Payments[0].Status != "sent" {
-		t.Fatalf("payments=%+v unrecorded=%q error=%v, expected one sent payment without a record", changes.Payments, result.Unrecorded, err)
+	err := changes.Decode(writes)
+	if unrecorded := c.listWarnings(0).Unrecorded; err != nil || len(unrecorded) != 1 || len(changes.Payments) != 1 || changes.Payments[0].Status != "sent" {
+		t.Fatalf("payments=%+v unrecorded=%q error=%v, expected one sent payment without a record", changes.Payments, unrecorded, err)
 	}
 }
 
