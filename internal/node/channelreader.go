@@ -47,10 +47,11 @@ func (h *Host) readOwnChannels(ctx context.Context) (state channel.State, err er
 
 func (h *Host) readOwnJournal(ctx context.Context, entries reconcile.Range) (batches []channel.Batch, err error) {
 	err = h.readLinearizably(ctx, func(reader storage.Reader) (err error) {
+		epoch := h.runtime.Load().executor.Progress().LeaderEpoch
 		if entries.Heir != 0 {
-			batches, err = command.ReadInheritedJournal(reader, entries.ID, entries.After, maxJournalPageSize)
+			batches, err = h.journals.ReadInheritedJournal(reader, epoch, entries.ID, entries.After, maxJournalPageSize)
 		} else {
-			batches, err = command.ReadJournal(reader, entries.ID, entries.IsInbound, entries.After, maxJournalPageSize)
+			batches, err = h.journals.ReadJournal(reader, epoch, entries.ID, entries.IsInbound, entries.After, maxJournalPageSize)
 		}
 		return err
 	})

@@ -31,6 +31,7 @@ import (
 	"example.com/cascade/internal/replication/hostmark"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/rebuild"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/discovery"
 	"example.com/cascade/internal/serving/server"
 )
@@ -71,6 +72,7 @@ type Host struct {
 	hostMark *hostmark.File
 
 	shardClock *shardclock.Clock
+	journals   command.JournalIndex
 
 	runtime   atomic.Pointer[ReplicaRuntime] // the latest, possibly stopped
 	view      atomic.Pointer[topology.ShardView]

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // Each end of a channel journals its entries: the source those of each frame, and the destination those of each delivery.
@@ -72,16 +73,16 @@ func readJournalBatch(reader Reader, kind byte, id channel.ID, last uint64, time
 }
 
 // ReadJournal returns one end's decided entries from number after+1 on, up to the batch that reaches
-// maxSize bytes. reader must show one state throughout.
-func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, maxSize int) ([]channel.Batch, error) {
+// maxSize bytes at most. reader must show one committed state of epoch throughout; epoch is 0 if that is unknown.
+func (x *JournalIndex) ReadJournal(reader Reader, epoch gtid.Epoch, id channel.ID, isInbound bool, after uint64, maxSize int) ([]channel.Batch, error) {
 	if isInbound {
-		return readInboundJournal(reader, reservedInbound, id, after, maxSize)
+		return x.readInboundJournal(reader, journalID{ID: id, kind: reservedInbound, epoch: epoch}, after, maxSize)
 	}
 	head, err := readOutbound(reader, id)
 	if err := cmp.Or(err, readSentPosition(reader, &head)); err != nil || after >= head.Settled.Number {
 		return nil, err
 	}
-	batches, err := walkJournal(reader, reservedOutbound, id, head.Sent.Number, head.Journal, after, head.Settled.Number, maxSize)
+	batches, err := x.walkJournal(reader, journalID{id, reservedOutbound, epoch, head.DisplacementCount}, journalLink{head.Sent.Number, head.Journal}, after, head.Settled.Number, maxSize)
 	count := 0
 	for ; count < len(batches) && err == nil && (count == 0 || maxSize > 0); count++ {
 		if batches[count], err = completeBatch(reader, id, batches[count], maxSize); err == nil {
@@ -92,19 +93,19 @@ func ReadJournal(reader Reader, id channel.ID, isInbound bool, after uint64, max
 }
 
 // ReadInheritedJournal is ReadJournal for the entries of an ancestor's inbound end that an heir has applied.
-func ReadInheritedJournal(reader Reader, id channel.ID, after uint64, maxSize int) ([]channel.Batch, error) {
-	return readInboundJournal(reader, reservedInherited, id, after, maxSize)
+func (x *JournalIndex) ReadInheritedJournal(reader Reader, epoch gtid.Epoch, id channel.ID, after uint64, maxSize int) ([]channel.Batch, error) {
+	return x.readInboundJournal(reader, journalID{ID: id, kind: reservedInherited, epoch: epoch}, after, maxSize)
 }
 
-func readInboundJournal(reader Reader, kind byte, id channel.ID, after uint64, maxSize int) ([]channel.Batch, error) {
-	head, err := readInbound(reader, id)
+func (x *JournalIndex) readInboundJournal(reader Reader, id journalID, after uint64, maxSize int) ([]channel.Batch, error) {
+	head, err := readInbound(reader, id.ID)
 	if err != nil {
 		return nil, err
 	}
-	batches, err := walkJournal(reader, kind, id, head.Applied.Number, head.Journal, after, head.Applied.Number, maxSize)
+	batches, err := x.walkJournal(reader, id, journalLink{head.Applied.Number, head.Journal}, after, head.Applied.Number, maxSize)
 	for index := 0; index < len(batches) && err == nil; index++ { // A replay may have overruled the batches' own.
 		_, end := batches[index].CutAfter(head.Applied.Number)
-		batches[index].Rejected, err = readRejections(reader, id, batches[index].Previous.Number, end.Number)
+		batches[index].Rejected, err = readRejections(reader, id.ID, batches[index].Previous.Number, end.Number)
 	}
 	return batches, err
 }
@@ -127,14 +128,19 @@ func completeBatch(reader Reader, id channel.ID, batch channel.Batch, maxSize in
 	return complete, err
 }
 
-// walkJournal returns the first entries in (after, decided] of the journal whose newest batch ends with the entry last.
-func walkJournal(reader Reader, kind byte, id channel.ID, last uint64, timeMs int64, after, decided uint64, maxSize int) (batches []channel.Batch, err error) {
-	for size := 0; last > after; {
+// walkJournal returns the first entries in (after, decided] of the journal whose newest batch is at newest.
+func (x *JournalIndex) walkJournal(reader Reader, id journalID, newest journalLink, after, decided uint64, maxSize int) (batches []channel.Batch, err error) {
+	size, unindexedSize := 0, 0
+	for link := x.findStart(id, after, newest); link.last > after; {
+		if unindexedSize >= maxSize {
+			x.addLink(id, link)
+			unindexedSize = 0
+		}
 		var batch channel.Batch
-		if batch, timeMs, err = readJournalBatch(reader, kind, id, last, timeMs); err != nil {
+		if batch, link.timeMs, err = readJournalBatch(reader, id.kind, id.ID, link.last, link.timeMs); err != nil {
 			return nil, err
 		}
-		if last = batch.Previous.Number; last >= decided {
+		if link.last, unindexedSize = batch.Previous.Number, unindexedSize+len(batch.Entries); link.last >= decided {
 			continue
 		}
 		batch, _ = batch.SkipTo(after).CutAfter(decided)

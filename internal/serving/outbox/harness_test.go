@@ -309,7 +309,7 @@ func (c *cluster) repairHeirs(id channel.ID) {
 		}
 		if lost.Required == nil {
 			var err error
-			if batches, err = command.ReadInheritedJournal(c.shards[lost.Heir].store, id, lost.After, math.MaxInt); err != nil {
+			if batches, err = new(command.JournalIndex).ReadInheritedJournal(c.shards[lost.Heir].store, 0, id, lost.After, math.MaxInt); err != nil {
 				c.Fatal(err)
 			}
 			newCall = command.NewReplayCall
@@ -322,7 +322,7 @@ func (c *cluster) repairHeirs(id channel.ID) {
 }
 
 func (c *cluster) readJournal(index int, id channel.ID, after uint64) []channel.Batch {
-	batches, err := command.ReadJournal(c.shards[index].store, id, index == id.Destination, after, math.MaxInt)
+	batches, err := new(command.JournalIndex).ReadJournal(c.shards[index].store, 0, id, index == id.Destination, after, math.MaxInt)
 	if err != nil {
 		c.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
 )
 
@@ -34,6 +35,8 @@ type cluster struct {
 	lastHeardAt map[listener]time.Duration
 	// firstReceiptAt holds when a source first got a receipt from each epoch of a destination, once the links had healed.
 	firstReceiptAt map[listener]time.Duration
+	// journalIndexes stands for that of each shard's primary.
+	journalIndexes map[int]*command.JournalIndex
 
 	// splits lists those that have started.
 	splits []*splitter
@@ -121,6 +124,7 @@ func newCluster(e *environment) *cluster {
 	e.advanceClock = time.Sleep
 	c := &cluster{environment: e, requiresTimedKeys: e.drawChance(0.3), maxBacklogSize: drawElement(e.random, 0, 0, 0, 500)}
 	c.routes, c.lastHeardAt, c.firstReceiptAt = map[*node]*cachedRoutes{}, map[listener]time.Duration{}, map[listener]time.Duration{}
+	c.journalIndexes = map[int]*command.JournalIndex{}
 	c.links, c.payers = shardLinks{cluster: c, cutUntil: map[[2]int]time.Duration{}}, payers{cluster: c, atomicShare: 0.25, tagCount: 2, hasFullAccounts: true}
 	return c
 }

@@ -165,10 +165,15 @@ func (c *cluster) readChannels(shardIndex int) (channel.State, error) {
 // readJournal reads a few entries at a time, from the state that the shard has committed last.
 func (c *cluster) readJournal(unread reconcile.Range) ([]channel.Batch, error) {
 	s := c.shards[unread.GetShard()]
-	if unread.Heir != 0 {
-		return command.ReadInheritedJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.After, 512)
+	last, index := s.checker.getLastCommitted(), c.journalIndexes[unread.GetShard()]
+	if index == nil {
+		index = new(command.JournalIndex)
+		c.journalIndexes[unread.GetShard()] = index
 	}
-	batches, err := command.ReadJournal(s.findDatabase(s.checker.getLastCommitted()), unread.ID, unread.IsInbound, unread.After, 512)
+	if unread.Heir != 0 {
+		return index.ReadInheritedJournal(s.findDatabase(last), last.Epoch, unread.ID, unread.After, 512)
+	}
+	batches, err := index.ReadJournal(s.findDatabase(last), last.Epoch, unread.ID, unread.IsInbound, unread.After, 512)
 	if errors.Is(err, command.ErrJournalExpired) && c.payers.keepsJournals {
 		c.checkJournalExpiry(unread)
 	}
