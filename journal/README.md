@@ -167,3 +167,4 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Measurements of releases 8207e64 and 9663aa7](measurements-8207e64.md)
 - [Measurements during the development of release 0.5.0](measurements-0.5.0.md)
 - [Who may still vote, and which history is current](possible-voters-and-histories.md)
+- [Checking the index in `verify`](verify-index-check.md)

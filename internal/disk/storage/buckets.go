@@ -120,14 +120,18 @@ func (f bucketFile) scanBuckets(visit func(index int, entries []byte) error) (er
 		return err
 	}
 	defer f.summary.release()
+	if err = f.visitAllBuckets(visit); err != nil {
+		return err
+	}
+	return f.verifyParity()
+}
+
+func (f bucketFile) visitAllBuckets(visit func(index int, entries []byte) error) (err error) {
 	var reader bucketReader
 	for index := 0; index < f.BucketCount && err == nil; index += f.getMaxReadCount() {
 		err = reader.visitBuckets(f, index, min(f.getMaxReadCount(), f.BucketCount-index), visit)
 	}
-	if err != nil {
-		return err
-	}
-	return f.verifyParity()
+	return err
 }
 
 // bucketReader reads buckets into buffers that it reuses.

@@ -100,12 +100,14 @@ func (s *Snapshot) Close() error {
 //
 // Following pointers would cost a random read for each payment. Instead it
 // adds every record file sequentially and subtracts the records that are dead.
+// It returns ErrCorrupt if a lookup would miss a key that it has counted.
 func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
 	if s.view.view == nil {
 		return Checksum{}, ErrClosed
 	}
 	scan := checksumScan{ctx: ctx, Snapshot: s, sum: hashSum{High: uint64(s.view.horizons.Sequence), Low: uint64(s.view.horizons.Time)}}
-	for _, step := range []func() error{scan.addEntries, scan.addRecords, scan.addElements} {
+	scan.index = newIndexCheck(s.view.view)
+	for _, step := range []func() error{scan.checkRuns, scan.addRecords, scan.addEntries, scan.checkPointers, scan.addElements} {
 		if err := step(); err != nil {
 			return Checksum{}, fmt.Errorf("checksum storage at position=%s: %w", s.view.checkpoint.Position(), err)
 		}
@@ -115,8 +117,9 @@ func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
 
 type checksumScan struct {
 	*Snapshot
-	ctx context.Context
-	sum hashSum
+	ctx   context.Context
+	sum   hashSum
+	index indexCheck
 	// pointedSize is the size of the records of recordFamily to which runs point.
 	pointedSize int64
 	visitCount  int
@@ -153,11 +156,13 @@ func (s *checksumScan) addEntries() error {
 	horizon := s.view.horizons.Sequence
 	return s.view.visitEntries(allHashes, func(location recordLocation, write *writeset.Write) {
 		s.countPointer(location)
+		s.index.addShadowed(location, write)
 		s.sum.subtract(s.hashRecord(location.address, write))
 	}, func(next entry) error {
 		var write writeset.Write
 		if next.isPointer() {
 			s.countPointer(next.getLocation())
+			s.index.addPointer(next)
 		} else {
 			next.decodeWrite(&write)
 			s.sum.addWrite(&write, horizon)
@@ -170,40 +175,58 @@ func (s *checksumScan) addEntries() error {
 	})
 }
 
-func (s *checksumScan) addRecords() error {
-	var liveSize int64
-	for _, file := range s.view.disk.recordFiles {
-		if err := s.addRecordFile(&file); err != nil {
+func (s *checksumScan) checkRuns() error {
+	for _, source := range s.view.disk.runs {
+		if err := s.index.checkRun(source, s.checkInterrupt); err != nil {
 			return err
 		}
-		if file.getFamily() == recordFamily {
-			liveSize += file.Size - file.Garbage.Size - file.Packed.DroppedSize
-		}
-	}
-	if liveSize != s.pointedSize {
-		err := fmt.Errorf("%w: runs point to size=%d bytes of records, expected live_size=%d", ErrCorrupt, s.pointedSize, liveSize)
-		s.engine.files.reportCatalogDamage(err)
-		return err
 	}
 	return nil
 }
 
-func (s *checksumScan) addRecordFile(file *recordFile) error {
-	// The sum of the garbage has each dead record as it is stored, even if it has since expired.
-	var dead addressSet
-	s.sum.subtract(file.Garbage.Sum)
-	return file.scanRecords(func(address int64, write *writeset.Write) (err error) {
-		if dead == nil && file.Garbage.Size > 0 && (file.getFamily() == timedFamily || isExpired(write, s.view.horizons.Sequence)) {
-			if dead, err = s.view.disk.findDeadRecords(s.ctx, file, nil, s.view.hasher); err != nil {
-				return err
-			}
+func (s *checksumScan) addRecords() error {
+	for _, file := range s.view.disk.recordFiles {
+		if err := s.addRecordFile(&file); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (s *checksumScan) checkPointers() error {
+	var liveSize int64
+	for _, file := range s.view.disk.recordFiles {
+		if file.getFamily() == recordFamily {
+			liveSize += file.Size - file.Garbage.Size - file.Packed.DroppedSize
+		}
+	}
+	err := s.index.compareSums()
+	if liveSize != s.pointedSize {
+		err = fmt.Errorf("%w: runs point to size=%d bytes of records, expected live_size=%d", ErrCorrupt, s.pointedSize, liveSize)
+	}
+	if err != nil {
+		s.engine.files.reportCatalogDamage(err)
+	}
+	return err
+}
+
+func (s *checksumScan) addRecordFile(file *recordFile) (err error) {
+	var dead addressSet
+	if file.Garbage.Size > 0 {
+		if dead, err = s.view.disk.findDeadRecords(s.ctx, file, nil, s.view.hasher); err != nil {
+			return err
+		}
+	}
+	// The sum of the garbage has each dead record as it is stored, even if it has since expired.
+	s.sum.subtract(file.Garbage.Sum)
+	s.index.startFile()
+	return file.scanRecords(func(address int64, write *writeset.Write) error {
 		if dead.contains(address) {
 			s.sum.addStored(write)
-		} else {
-			s.sum.add(s.hashRecord(address, write))
+			return s.checkInterrupt()
 		}
-		return s.checkInterrupt()
+		s.sum.add(s.hashRecord(address, write))
+		return cmp.Or(s.index.addRecord(file, address, write), s.checkInterrupt())
 	})
 }
 
