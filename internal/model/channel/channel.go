@@ -162,6 +162,8 @@ type Status struct {
 	BacklogCount uint64 `json:"backlog_count"`
 	// DelayMs is for how long some have waited without any being decided.
 	DelayMs int64 `json:"delay_ms"`
+	// BacklogTimeMs, unless 0, is the Unix time since which they have waited, perhaps under an earlier primary.
+	BacklogTimeMs int64 `json:"-"`
 	// UnsettledCount counts the decided entries whose outcomes the source has yet to apply.
 	UnsettledCount uint64 `json:"unsettled_count,omitempty"`
 	// SettlementDelayMs is for how long some of those have waited without any being settled.

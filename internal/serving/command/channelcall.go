@@ -22,6 +22,8 @@ type ChannelResult struct {
 	Heads []channel.Outbound
 	// Entries is the result of a load.
 	Entries []channel.Queued
+	// FirstEntryTimeMs is the Unix time of the first one's payment, or 0 if it has no record.
+	FirstEntryTimeMs int64
 	// Held is the result of a survey, and HasInherited says that entries await their takeovers.
 	Held         channel.Held
 	HasInherited bool
@@ -124,7 +126,12 @@ func NewBarrierCall() *Call {
 // It is for ExecuteRead on committed state, because it may read the disk for each entry.
 func NewLoadCall(id channel.ID, after uint64, maxSize int) *Call {
 	return newChannelCall("cascade.load", commandspec.FlagReadOnly, func(e *execution, result *ChannelResult) (err error) {
-		result.Entries, err = loadEntries(e.reader, id, after, maxSize)
+		if result.Entries, err = loadEntries(e.reader, id, after, maxSize); len(result.Entries) > 0 {
+			for entry := range channel.Entries(result.Entries[0].Encoded).List() {
+				record, _, _ := readPaymentRecord(e.reader, entry.Key) // The time only informs, so a missing one stops no delivery.
+				result.FirstEntryTimeMs = record.timeMs
+			}
+		}
 		return err
 	})
 }

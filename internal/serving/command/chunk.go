@@ -138,15 +138,24 @@ func loadEntries(reader Reader, id channel.ID, after uint64, maxSize int) (entri
 
 // readMemo returns a copy of the memo of the payment at key, or nil if its record is deleted.
 func readMemo(reader Reader, key []byte) ([]byte, error) {
+	record, found, err := readPaymentRecord(reader, key)
+	if !found || err != nil {
+		return nil, err
+	}
+	terms, err := decodePaymentTerms(record.terms, key)
+	return slices.Clone(terms.memo), err
+}
+
+// readPaymentRecord finds none at a key that is deleted, has expired, or has another type.
+func readPaymentRecord(reader Reader, key []byte) (record paymentRecord, found bool, err error) {
 	encoded, found, err := reader.Get(key, nil)
 	if err != nil || !found || string(encoded) == writeset.ExpiredValue {
-		return nil, err
+		return record, false, err
 	}
 	value, err := decodeValue(encoded)
 	if err != nil || value.kind != kindPayment {
-		return nil, err
+		return record, false, err
 	}
-	record, recordErr := decodePaymentRecord(value)
-	terms, err := decodePaymentTerms(record.terms, key)
-	return slices.Clone(terms.memo), cmp.Or(recordErr, err)
+	record, err = decodePaymentRecord(value)
+	return record, true, err
 }

@@ -282,6 +282,11 @@ func (s *Service) GetReport() (report channel.Report) {
 			report = s.term.dispatcher.GetReport()
 		}
 	})
+	for index := range report.Channels {
+		if status := &report.Channels[index]; status.BacklogTimeMs != 0 {
+			status.DelayMs = max(status.DelayMs, s.options.Clock.ReadHybrid().UnixMilli()-status.BacklogTimeMs)
+		}
+	}
 	return report
 }
 

@@ -145,6 +145,7 @@ func (d *Dispatcher) GetReport() channel.Report {
 			report.Channels = append(report.Channels, channel.Status{
 				Destination: destination, Stop: s.head.Stop, BacklogCount: s.last - s.delivered.Number, DelayMs: s.getDelay().Milliseconds(),
 				UnsettledCount: s.delivered.Number - s.head.Settled.Number, SettlementDelayMs: s.getSettlementDelay().Milliseconds(), Refusal: s.refusal, IsDiskFull: s.isDiskFull,
+				BacklogTimeMs: s.backlogTimeMs,
 			})
 		}
 	}

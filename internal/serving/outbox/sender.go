@@ -47,6 +47,9 @@ type sender struct {
 	loadAt    time.Duration
 	// waitingSince is when delivered last advanced, or fell behind last.
 	waitingSince time.Duration
+	// backlogTimeMs is when the oldest undecided entry was written, from the first load until a decision. It shows the wait under earlier primaries.
+	backlogTimeMs int64
+	hasLoaded     bool
 	// unsettledSince is when head.Settled last advanced, or fell behind delivered.
 	unsettledSince time.Duration
 	// refusal and isDiskFull are those of channel.Status.
@@ -168,6 +171,7 @@ func (s *sender) advanceDelivered(position channel.Position) {
 		s.unsettledSince = s.dispatcher.now
 	}
 	clear(s.queue[:count])
+	s.backlogTimeMs = 0
 	s.delivered, s.queue, s.sentCount, s.waitingSince = position, s.queue[count:], max(s.sentCount-count, 0), s.dispatcher.now
 }
 
@@ -248,6 +252,10 @@ func (s *sender) load() {
 	end := s.getPosition(len(s.queue)).Number
 	s.dispatcher.execute(command.NewLoadCall(s.id, end, loadSize), func(result *command.ChannelResult) {
 		if s.isLoading = false; result != nil {
+			if !s.hasLoaded && end == s.delivered.Number {
+				s.backlogTimeMs = result.FirstEntryTimeMs
+			}
+			s.hasLoaded = s.hasLoaded || len(result.Entries) > 0
 			for _, entry := range result.Entries {
 				// A later entry may be a later primary's, whose frame's time this node's clock has not passed.
 				if entry.Position.Number <= s.last {
