@@ -109,7 +109,7 @@ func describeTolerance(tolerance adminapi.Tolerance, memberNoun string) string {
 }
 
 func describeShardTolerance(shard adminapi.ShardStatus) string {
-	if shard.Unknown {
+	if shard.Unknown || shard.Tolerance.Unknown {
 		return "unknown"
 	}
 	return describeTolerance(shard.Tolerance, "voter")
@@ -119,7 +119,7 @@ func describeShardTolerance(shard adminapi.ShardStatus) string {
 func describeRegionLoss(shard adminapi.ShardStatus) string {
 	loss := shard.RegionLoss
 	switch {
-	case loss == nil:
+	case loss == nil || loss.Unknown:
 		return "unknown"
 	case loss.Survives:
 		return "survived"
@@ -188,7 +188,7 @@ func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
 		}
 		primary, _ := shard.FindNode(shard.Primary)
 		health, lag := describeHealth(shard), describeMaxLag(shard, shard.Nodes...)
-		if !shard.Writable && shard.Primary != "" {
+		if !shard.HasPrimary() && shard.Primary != "" {
 			shard.Primary = "last known: " + shard.Primary
 		}
 		if len(shard.Warnings) > 0 {
@@ -212,7 +212,7 @@ type treePrinter struct {
 
 func printTree(table io.Writer, shard adminapi.ShardStatus) {
 	qualifier := ""
-	if !shard.Writable {
+	if !shard.HasPrimary() {
 		qualifier = "last known "
 	}
 	fmt.Fprintf(table, "\nshard %d: %s, %sepoch %d, rule %s, ack set [%s]\n",
@@ -280,7 +280,7 @@ func (p treePrinter) listNotes(node adminapi.NodeStatus) []string {
 	if node.Pinned {
 		notes = append(notes, "pinned")
 	}
-	if p.shard.Writable && node.Parent != node.PlannedParent && node.PlannedParent != "" {
+	if p.shard.HasPrimary() && node.Parent != node.PlannedParent && node.PlannedParent != "" {
 		notes = append(notes, "moving to "+node.PlannedParent)
 	}
 	return notes

@@ -123,6 +123,12 @@ func (h *Host) GetStatus() nodeapi.NodeStatus {
 			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && r.server.IsRedirecting()
 		}
 		status.ClientError, status.Outbox = r.clientHealth.getError(), r.channels.GetReport()
+		if err := r.checkSpace(); err != nil {
+			status.SpaceRefusal = err.Error()
+		}
+		if ids := r.unreachableVoters.Load(); ids != nil {
+			status.UnreachableVoters = *ids
+		}
 		status.OutdatedClient = r.server.FindOutdatedClient()
 		r.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()

@@ -117,7 +117,7 @@ func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()
 // purges the log to its retention (T6) and settles discards (F6).
 func (r *ReplicaRuntime) runMaintenance(ctx context.Context) error {
 	for _, task := range []func(context.Context) error{
-		r.runRetention, r.runScrubs, r.runBudgetForecasts, r.repairs.RunRepairs, r.runSpaceMonitor, r.runVoterSpaceMonitor, r.waitForLogSpace,
+		r.runRetention, r.runScrubs, r.runBudgetForecasts, r.repairs.RunRepairs, r.runSpaceMonitor, r.runVoterSpaceMonitor, r.runVoterLinkMonitor, r.waitForLogSpace,
 		r.repairs.RunStagingCleanup, r.runCleanup,
 	} {
 		r.spawn(task)

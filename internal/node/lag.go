@@ -17,6 +17,7 @@ const (
 func (r *ReplicaRuntime) describeLag(status *nodeapi.NodeStatus) {
 	lag := r.getLag(status.Status)
 	status.LagMs = float64(lag) / float64(time.Millisecond)
+	status.IsLagUnknown = lag > 0 && r.executor.Progress().CurrentAt.IsZero() && r.applier.frameTime.Load() == 0
 	if lag >= notableLag && status.Detail == "" {
 		status.Detail = r.transport.DescribeBottleneck(status.Parent)
 		status.IsLinkLimited = status.Detail != ""

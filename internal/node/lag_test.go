@@ -34,3 +34,24 @@ func TestLagIncludesAgeOfPartlyAppliedFirstBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestLagAfterRestartIsAgeOfLastFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := sizedFS{vfs.NewMem()}
+		closeRuntime := func(r *ReplicaRuntime) {
+			r.stop(nil)
+			requireNoError(t, r.close())
+			requireNoError(t, r.host.directory.Close())
+		}
+		r := openRuntime(t, fs, "/", "voter", nil)
+		applyRecord(t, r, "payment", time.Now().Add(-time.Hour))
+		requireNoError(t, r.engine.Flush())
+		closeRuntime(r)
+
+		r = openRuntime(t, fs, "/", "voter", nil)
+		defer closeRuntime(r)
+		if lag := r.getLag(shard.Status{}); lag < time.Hour {
+			t.Errorf("lag=%v, expected the age of the stored frame", lag)
+		}
+	})
+}

@@ -46,6 +46,8 @@ type ReplicaRuntime struct {
 	goroutines sync.WaitGroup
 	// diskUsers is held by readers outside goroutines, and locked for good by close.
 	diskUsers sync.RWMutex
+	// unreachableVoters is the last result of runVoterLinkMonitor.
+	unreachableVoters atomic.Pointer[[]string]
 
 	// mutex serializes the replica's steps. Nothing waits for the disk or the
 	// network while holding it.
@@ -121,6 +123,9 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.repairs = r.newRepairs()
+	if frameTime := d.log.ReadFrameTime(d.engine.Applied().Position()); !frameTime.IsZero() {
+		r.applier.frameTime.Store(frameTime.UnixNano())
+	}
 	r.transport = peer.New(r.ctx, peer.Options{
 		ClusterID: h.Cluster.ID, Shard: h.spec.Shard, NodeID: h.NodeID, Log: d.log, Dial: h.Network.Dial, DialDistant: h.Network.DialDistant,
 		Format: h, Step: r.step, StepAndSync: r.stepAndSync, CatchUpLimiter: h.limiter, Counters: &h.counters, Logger: h.Logger,

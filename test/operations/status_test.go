@@ -77,15 +77,17 @@ func TestStatusFollowsVotersWithoutStore(t *testing.T) {
 	h.check(h.Kill("c2", "c3"))
 	h.check(h.Kill(before.Primary))
 	hasFailedOver := func(status adminapi.ShardStatus) bool {
-		return status.Writable && status.Primary != before.Primary && status.Epoch > before.Epoch && status.Tolerance.NodeCount == 1
+		return status.Writable && status.Primary != before.Primary && status.Epoch > before.Epoch
 	}
-	h.waitForShard(0, hasFailedOver)
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		return hasFailedOver(status) && status.Tolerance.NodeCount == 1
+	})
 
-	t.Log("a controller that has never read the store reports the same")
+	t.Log("a controller that has never read the store reports the same primary, and knows no tolerance")
 	h.check(h.Kill("c1"))
 	h.check(h.StartProcesses("c1"))
-	h.waitForShard(0, hasFailedOver)
-	h.run("status", "store: UNAVAILABLE", "shard 0: degraded", before.Primary+" is unreachable")
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return hasFailedOver(status) && status.Tolerance.Unknown })
+	h.run("status", "store: UNAVAILABLE", "survives unknown", "shard 0: degraded", before.Primary+" is unreachable")
 }
 
 func TestLostFailoverEventIsMarked(t *testing.T) {

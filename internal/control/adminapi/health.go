@@ -8,6 +8,8 @@ const MaxToleranceCount = 3
 // Tolerance says which further failures a shard or the store survives without an
 // operator. It is zero for one that does not work now.
 type Tolerance struct {
+	// Unknown is true if the controller lacks the shard's drains and pauses. The other fields are then zero.
+	Unknown bool `json:"unknown,omitempty"`
 	// NodeCount is the number of voters, or of controllers, that may fail at once, whichever they are.
 	NodeCount int `json:"node_count"`
 	// Zone is true if any one zone may fail instead.

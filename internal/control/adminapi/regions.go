@@ -35,6 +35,8 @@ func FormatRegionLag(maxLag time.Duration) string {
 type RegionLoss struct {
 	// Survives is true if any one region may be lost: writes then resume without an operator, and none is lost.
 	Survives bool `json:"survives"`
+	// Unknown is true if no loss would lose a write, but whether writes would go on cannot be told. Survives is then false.
+	Unknown bool `json:"unknown,omitempty"`
 	// CriticalRegions names those whose loss stops writes.
 	CriticalRegions []string `json:"critical_regions,omitempty"`
 	// Loses says which acknowledged writes only the primary's region holds.

@@ -65,7 +65,7 @@ type ShardStatus struct {
 	Primary string          `json:"primary"`
 	AckSet  []string        `json:"ack_set"`
 	Rule    durability.Rule `json:"rule"`
-	// Writable is true if the primary answers and can meet the rule.
+	// Writable is true if the primary answers, can meet the rule, and refuses payments neither for space nor for max_region_lag.
 	Writable bool `json:"writable"`
 	// Unknown is true if Writable is false, but voters that do not answer the controller may
 	// still commit. Epoch, Primary and AckSet are then the last known ones.
@@ -97,6 +97,9 @@ type ShardStatus struct {
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }
+
+// HasPrimary reports whether a working primary answers, even if it refuses payments.
+func (s ShardStatus) HasPrimary() bool { return s.Writable || s.RegionLoss != nil }
 
 // FindNode returns the node with the given ID.
 func (s ShardStatus) FindNode(id string) (NodeStatus, bool) {

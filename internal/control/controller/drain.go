@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/health"
 	"example.com/cascade/internal/control/planner"
@@ -22,13 +24,13 @@ func excludeTarget(controllers []config.Controller, target string) []config.Cont
 // checkStoreQuorum refuses a drain of target if switching it off would cost the store its
 // quorum, because other controllers are down or drained. If the store could never spare
 // target, the drain is allowed and describeDrained says so.
-func (c *controller) checkStoreQuorum(ctx context.Context, target string) error {
+func (c *controller) checkStoreQuorum(ctx context.Context, target string, shards fleet) error {
 	others := excludeTarget(c.Cluster.Controllers, target)
 	if len(others) == len(c.Cluster.Controllers) || !health.HasStoreQuorum(c.Cluster, others) {
 		return nil
 	}
 	remaining := slices.DeleteFunc(health.ListReadyControllers(c.Cluster, c.probeControllers(ctx, others)), func(peer config.Controller) bool {
-		return isDrained(peer, c.fleet.getLatest())
+		return isDrained(peer, shards)
 	})
 	if health.HasStoreQuorum(c.Cluster, remaining) {
 		return nil
@@ -40,6 +42,20 @@ func (c *controller) checkStoreQuorum(ctx context.Context, target string) error 
 		}
 	}
 	return fmt.Errorf("the store would lose its quorum without target=%s, because controllers=%v are down or drained", target, missingIDs)
+}
+
+// confirmShutdown follows the steps of a drain, during which a controller may have failed, or a finished step been undone.
+// Each drain reads the store after its own last write, so of two concurrent ones at least one sees the other.
+func (e *execution) confirmShutdown(ctx context.Context) error {
+	shards, err := e.fleet.readAll(ctx)
+	for err != nil && wakeup.Sleep(ctx, progressInterval) {
+		shards, err = e.fleet.readAll(ctx)
+	}
+	err = cmp.Or(err, e.checkStoreQuorum(ctx, e.request.Target, shards))
+	for _, step := range e.steps {
+		err = cmp.Or(err, e.checkSuperseded(step.Shard, shards[step.Shard].Layout))
+	}
+	return err
 }
 
 // isDrained reports whether every node of peer's host or of its zone is drained.

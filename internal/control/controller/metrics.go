@@ -22,8 +22,16 @@ type shardMetric struct {
 	getValue   func(adminapi.ShardStatus) float64
 }
 
+// maskUnknown returns NaN in place of a value that is unknown.
+func maskUnknown(value float64, isUnknown bool) float64 {
+	if isUnknown {
+		return math.NaN()
+	}
+	return value
+}
+
 var shardMetrics = []shardMetric{
-	{"writable", "1 if the primary answers and can meet the rule.", func(shard adminapi.ShardStatus) float64 {
+	{"writable", "1 if the primary answers, can meet the rule and accepts payments.", func(shard adminapi.ShardStatus) float64 {
 		return convertToGauge(shard.Writable)
 	}},
 	{"unknown", "1 if no working primary answers, but voters that do not answer may commit.", func(shard adminapi.ShardStatus) float64 {
@@ -33,13 +41,13 @@ var shardMetrics = []shardMetric{
 		return convertToGauge(shard.Healthy)
 	}},
 	{"tolerated_node_failures", "Further voters that may fail at once without stopping writes.", func(shard adminapi.ShardStatus) float64 {
-		return float64(shard.Tolerance.NodeCount)
+		return maskUnknown(float64(shard.Tolerance.NodeCount), shard.Tolerance.Unknown)
 	}},
 	{"tolerates_zone_failure", "1 if any one zone may fail without stopping writes.", func(shard adminapi.ShardStatus) float64 {
-		return convertToGauge(shard.Tolerance.Zone)
+		return maskUnknown(convertToGauge(shard.Tolerance.Zone), shard.Tolerance.Unknown)
 	}},
 	{"tolerates_region_failure", "1 if any one region may fail without stopping or losing writes.", func(shard adminapi.ShardStatus) float64 {
-		return convertToGauge(shard.RegionLoss != nil && shard.RegionLoss.Survives)
+		return maskUnknown(convertToGauge(shard.RegionLoss != nil && shard.RegionLoss.Survives), shard.RegionLoss != nil && shard.RegionLoss.Unknown)
 	}},
 	{"region_loss_seconds", "Span of the writes that only the primary's region holds: +Inf for all, and NaN without a primary.", func(shard adminapi.ShardStatus) float64 {
 		switch {

@@ -34,7 +34,7 @@ func TestRecoveryPlansWithDistantNodeThatHasJustReturned(t *testing.T) {
 	}))
 	defer server.Close()
 	client := nodeapi.NewClient(server.Client(), func(string) string { return server.URL })
-	c := &controller{observer: newObserver(client, "", 2)}
+	c := &controller{observer: newObserver(client, "", 2), operations: &operationStore{}}
 	stored := fleet{0: {Layout: topology.NewLayout([]topology.NodeSpec{{ID: "r1"}}, "")}}
 	c.observer.observe(t.Context(), stored, 0)
 	isRunning.Store(true)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -98,11 +97,8 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 		}
 	}
 	var failure error
-	if planner.GetOperation(e.request).PreparesShutdown { // A controller may have failed meanwhile, or a finished step been undone.
-		failure = c.checkStoreQuorum(ctx, e.request.Target)
-		for _, step := range e.steps {
-			failure = cmp.Or(failure, e.checkSuperseded(step.Shard, c.fleet.getLatest()[step.Shard].Layout))
-		}
+	if planner.GetOperation(e.request).PreparesShutdown {
+		failure = e.confirmShutdown(ctx)
 	}
 	if ctx.Err() == nil {
 		c.invalidateStoreCopies(ctx, e.steps)

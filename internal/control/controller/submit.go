@@ -133,7 +133,7 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 	if procedure.planStep == nil {
 		planned, err := planner.PlanSteps(request, shards, stored)
 		if err == nil && planner.GetOperation(request).PreparesShutdown {
-			err = c.checkStoreQuorum(ctx, request.Target)
+			err = c.checkStoreQuorum(ctx, request.Target, c.fleet.getLatest())
 		}
 		if err != nil {
 			return steps, err

@@ -41,8 +41,9 @@ func (o Observation) BuildStatus() adminapi.Status {
 	var highestVersion shard.FormatVersion
 	slots := planner.BuildSlotMap(o.Cluster.ShardCount, planner.ListForks(slices.Concat(o.Shards, o.Spares.Shards)))
 	for _, view := range o.Shards {
-		shardStatus := o.describeShard(view.ApplyReports())
-		shardStatus.Slots, shardStatus.Replacements = append(hashslot.Ranges{}, slots.ListRanges(view.ID)...), o.Spares.DescribeReplacements(view)
+		view = view.ApplyReports()
+		shardStatus := o.describeShard(view)
+		shardStatus.Slots, shardStatus.Replacements = append(hashslot.Ranges{}, slots.ListRanges(view.ID)...), o.describeReplacements(view)
 		status.Shards, highestVersion = append(status.Shards, shardStatus), max(highestVersion, shardStatus.FormatVersion)
 	}
 	status.Store, status.Warnings = o.describeStore()

@@ -42,6 +42,7 @@ func (s scenario) buildStatus() adminapi.Status {
 	view := planner.Shard{MinAckSetSize: 2, Health: map[string]planner.Health{}}
 	view.Record = shard.Record{Revision: 1, StoreID: "store", Epoch: 8, PrimaryEpoch: 8, Configuration: configuration}
 	view.Layout = topology.NewLayout(nil, configuration.Rule)
+	view.Layout.Revision = 1
 	configuration.IsPrimaryOptional = configuration.Rule == durability.Majority
 	view.Record.Origin, view.Layout.FormatVersion = &shard.Origin{}, shard.FormatVersion2
 	membership := durability.Membership{Epoch: 8, Current: configuration}

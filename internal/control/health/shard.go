@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
@@ -40,17 +41,50 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 		status.Nodes, diskFaults = append(status.Nodes, nodeStatus), append(diskFaults, listDiskFaults(nodeStatus)...)
 	}
 	if status.Writable {
-		status.Tolerance = view.GetTolerance()
-		status.RegionLoss = new(view.AssessRegionLoss(o.Time))
-		status.Warnings = append(listRisks(status), listOutboxWarnings(view.Health[status.Primary].Status.Outbox)...)
-	}
-	if wait := view.Health[view.Record.Primary].Status.RegionWait; status.Writable && wait != "" {
-		status.Writable, status.Warnings = false, append([]string{"writes are refused: " + wait + "; bring one back, or run `cascade set-region-lag off`"}, status.Warnings...)
+		assessWrites(view, &status, o.knowsLayout(stored), o.Time)
 	}
 	faults := slices.Concat(o.listAddressFaults(view), planner.ListWarnings(stored), diskFaults)
 	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, listBudgetWarnings(status.Nodes), o.listStoreAccessWarnings(view)), len(faults) == 0
 	status.Healthy = len(status.Warnings) == 0
 	return status
+}
+
+// knowsLayout reports whether stored has the drains, pauses and members that are in force.
+func (o Observation) knowsLayout(stored planner.Shard) bool {
+	return o.HasStore || stored.Layout.Revision != 0 && !stored.IsLayoutOutdated()
+}
+
+// assessWrites completes the status of a shard with a working primary.
+func assessWrites(view planner.Shard, status *adminapi.ShardStatus, knowsLayout bool, now time.Time) {
+	primary, loss := view.Health[status.Primary].Status, view.AssessRegionLoss(now)
+	if primary.RegionWait != "" {
+		status.Warnings = append(status.Warnings, "writes are refused: "+primary.RegionWait+"; bring one back, or run `cascade set-region-lag off`")
+	}
+	if primary.SpaceRefusal != "" {
+		status.Warnings = append(status.Warnings, "writes are refused: "+primary.SpaceRefusal)
+	}
+	status.Writable, status.RegionLoss = len(status.Warnings) == 0, &loss
+	if loss.Survives && (!status.Writable || !knowsLayout) {
+		loss.Survives, loss.Unknown = false, true
+	}
+	switch {
+	case !status.Writable:
+	case !knowsLayout:
+		status.Tolerance.Unknown = true
+		status.Warnings = []string{"which failures the shard survives is unknown: this controller cannot read its drains and pauses from the store"}
+	default:
+		status.Tolerance = view.GetTolerance()
+		status.Warnings = listRisks(*status)
+	}
+	status.Warnings = slices.Concat(status.Warnings, view.ListLinkWarnings(), listOutboxWarnings(primary.Outbox))
+}
+
+// describeReplacements gives no reason from a layout that may be outdated.
+func (o Observation) describeReplacements(view planner.Shard) []adminapi.ReplacementStatus {
+	if !o.knowsLayout(view) {
+		return nil
+	}
+	return o.Spares.DescribeReplacements(view)
 }
 
 // listRisks says why a single failure would stop the writes of a writable shard.
@@ -84,6 +118,9 @@ func (o Observation) describeNode(view planner.Shard, node topology.NodeSpec) ad
 	if observed.Reachable {
 		status.ClockOffsetMs, status.SteadyClockOffsetMs = report.ClockOffset.Milliseconds(), report.Clock.Steady.Sub(report.Clock.Wall).Milliseconds()
 	}
+	if report.IsSyncStalled {
+		status.Detail = cmp.Or(status.Detail, "its disk does not sync the log")
+	}
 	_, status.Pinned = view.Layout.Pins[node.ID]
 	if node.Drained {
 		status.DrainPending = o.describePendingDrain(view, node)
@@ -100,7 +137,7 @@ func (o Observation) describeNode(view planner.Shard, node topology.NodeSpec) ad
 	case adminapi.StateUnreachable, shard.StateErrant, shard.StateBlocked:
 		status.Health = adminapi.NodeFailed
 	case shard.StateLeading, shard.StateStreaming:
-		if !view.IsFarBehind(node.ID) && report.ClientError == "" && len(listDiskFaults(status)) == 0 {
+		if !view.IsFarBehind(node.ID) && !report.IsSyncStalled && report.ClientError == "" && len(listDiskFaults(status)) == 0 {
 			status.Health = adminapi.NodeCurrent
 		}
 	}

@@ -96,6 +96,12 @@ type NodeStatus struct {
 	IsLogUnopened bool `json:"log_unopened,omitempty"`
 	// IsSyncStalled is true while the node's log has frames that its disk does not sync.
 	IsSyncStalled bool `json:"sync_stalled,omitempty"`
+	// IsLagUnknown is true if LagMs is only a lower bound, because nothing tells the age of the node's data.
+	IsLagUnknown bool `json:"lag_unknown,omitempty"`
+	// SpaceRefusal says why the node, as the primary, refuses writes that add data.
+	SpaceRefusal string `json:"space_refusal,omitempty"`
+	// UnreachableVoters lists the voters in other regions that did not answer this voter's last poll.
+	UnreachableVoters []string `json:"unreachable_voters,omitempty"`
 	// IsRedirecting is true while a former primary still carries its clients' requests.
 	IsRedirecting bool `json:"redirecting,omitempty"`
 	// Location is empty in the status of releases up to 0.5.0.

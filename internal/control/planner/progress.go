@@ -129,6 +129,8 @@ func (s Shard) DescribePendingDrain(node topology.NodeSpec) string {
 		return "no working primary confirms that the shard can spare " + node.ID
 	case s.Health[node.ID].Reachable && s.Health[node.ID].Status.IsRedirecting:
 		return node.ID + " still carries requests of its clients"
+	case s.isNeededForRegionLag(node):
+		return "max_region_lag needs " + node.ID + " until another node outside the primary's region is current"
 	case len(children) > 0:
 		return node.ID + " still feeds " + strings.Join(listIDs(children), ", ")
 	}

@@ -14,7 +14,7 @@ func (s Shard) AssessRegionLoss(now time.Time) adminapi.RegionLoss {
 	maxLag := s.getMaxRegionLag()
 	loss := adminapi.RegionLoss{Loses: adminapi.LossNothing, MaxRegionLagMs: maxLag.Milliseconds()}
 	connected, membership := s.observeMembership()
-	serving := connected.selectNodes(func(node topology.NodeSpec) bool { return !node.Drained && connected.Health[node.ID].Reachable })
+	serving := connected.listRegionLagHolders()
 	for _, region := range listRegions(s.Layout.ListNodes()) {
 		isLost := func(node topology.NodeSpec) bool { return node.Region == region }
 		lacksOtherRegion := maxLag > 0 && len(listRegions(slices.DeleteFunc(slices.Clone(serving), isLost))) < 2
@@ -40,7 +40,7 @@ func (s Shard) AssessRegionLoss(now time.Time) adminapi.RegionLoss {
 func (s Shard) findLowestLagOutside(region string, now time.Time) (lowest time.Duration, found bool) {
 	for _, node := range s.Layout.ListNodes() {
 		health := s.Health[node.ID]
-		if node.Region == region || health.Status.History.Last().Sequence == 0 || health.Status.Durable.Errant || health.Status.LacksStorage() {
+		if node.Region == region || health.Status.History.Last().Sequence == 0 || health.Status.Durable.Errant || health.Status.LacksStorage() || health.Status.IsLagUnknown {
 			continue
 		}
 		lag := time.Duration(health.Status.LagMs * float64(time.Millisecond))

@@ -37,7 +37,7 @@ type Progress struct {
 func (s Stage) Apply(shard Shard) (topology.Layout, error) {
 	edited, err := s.editCopy(shard)
 	if err == nil {
-		err = cmp.Or(checkAvailability(shard, edited), checkCopies(shard, edited))
+		err = cmp.Or(checkAvailability(shard, edited), checkCopies(shard, edited), checkRegionLag(shard, edited))
 	}
 	if err != nil || edited.Layout.Equal(shard.Layout) {
 		return shard.Layout, err

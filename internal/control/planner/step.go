@@ -95,7 +95,21 @@ func (r *StageRunner) Advance(shard Shard) (Action, error) {
 	if r.step.StoreID != "" && r.step.StoreID != shard.Record.StoreID {
 		return Action{}, fmt.Errorf("%w: a recovery; repeat the command if it is still needed", ErrSuperseded)
 	}
+	// Another operation may have changed the voters since the request was checked.
+	if err := checkRegionRule(shard, r.predictLayout(shard)); err != nil {
+		return Action{}, err
+	}
 	return Action{Layout: &layout}, nil
+}
+
+// predictLayout returns shard after the edits of the remaining stages. A stage whose edit fails reports that when it runs.
+func (r *StageRunner) predictLayout(shard Shard) Shard {
+	for _, stage := range r.stages {
+		if edited, err := stage.editCopy(shard); err == nil {
+			shard = edited
+		}
+	}
+	return shard
 }
 
 func (r *StageRunner) checkStage(shard Shard) (Action, error) {

@@ -3,6 +3,7 @@ package planner
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/durability"
@@ -93,10 +94,32 @@ func (s Shard) canContinue(membership durability.Membership, survivors []topolog
 		return slices.ContainsFunc(survivors, matchNode(member.ID)) && s.answersFor(member)
 	}
 	if !slices.ContainsFunc(survivors, matchNode(s.Record.Primary)) {
-		return !s.Layout.Paused && membership.IsWonBy(isPresent) && s.canMeetRule(survivors)
+		return !s.Layout.Paused && slices.ContainsFunc(survivors, func(candidate topology.NodeSpec) bool {
+			isCutOff := func(id string) bool { return s.isLinkDown(candidate.ID, id) }
+			return candidate.Promotable && !s.hasFullDisk(candidate) &&
+				membership.IsWonBy(func(member durability.Member) bool { return isPresent(member) && !isCutOff(member.ID) }) &&
+				s.canMeetRule(slices.DeleteFunc(slices.Clone(survivors), func(voter topology.NodeSpec) bool { return isCutOff(voter.ID) }))
+		})
 	}
 	next := s.buildConfiguration(s.Record.Primary, survivors)
 	return membership.IsSatisfied(isPresent) || s.getRequirements().IsViable(next) && membership.Change(membership.Epoch, next).IsSatisfied(isPresent)
+}
+
+// isLinkDown reports whether two voters cannot reach each other. The report of only one may precede the other's start.
+func (s Shard) isLinkDown(firstID, secondID string) bool {
+	first, second := s.Health[firstID], s.Health[secondID]
+	return first.Reachable && second.Reachable && slices.Contains(first.Status.UnreachableVoters, secondID) && slices.Contains(second.Status.UnreachableVoters, firstID)
+}
+
+// ListLinkWarnings names the working voters that cannot reach each other.
+func (s Shard) ListLinkWarnings() (warnings []string) {
+	voters := s.listWorkingVoters()
+	for index, voter := range voters {
+		if ids := slices.DeleteFunc(listIDs(voters[index+1:]), func(id string) bool { return !s.isLinkDown(voter.ID, id) }); len(ids) > 0 {
+			warnings = append(warnings, voter.ID+" cannot reach "+strings.Join(ids, ", "))
+		}
+	}
+	return warnings
 }
 
 // answersFor reports whether the running process counts as member (D8, D10).

@@ -118,7 +118,7 @@ func (o observation) checkSafety(step Step) error {
 	}
 	for _, shardStatus := range o.shards {
 		isConcerned := slices.ContainsFunc(shardStatus.Nodes, func(node adminapi.NodeStatus) bool { return slices.Contains(step.IDs, node.ID) })
-		if isConcerned && !shardStatus.Writable {
+		if isConcerned && !shardStatus.HasPrimary() {
 			return fmt.Errorf("shard=%d has no working primary: %s", shardStatus.ID, strings.Join(shardStatus.Warnings, "; "))
 		}
 	}

@@ -31,6 +31,8 @@ type Shard struct {
 	DeposedID string
 	// OnSwitchover, unless nil, runs before each switchover.
 	OnSwitchover func(ctx context.Context) error
+	// SpaceRefusal is what the primary reports in the field of that name.
+	SpaceRefusal string
 }
 
 // Change applies edit and then does what the shard's voters would.
@@ -101,7 +103,7 @@ func (n node) GetStatus() nodeapi.NodeStatus {
 		case peer.ID == n.DeposedID:
 			status.Role, status.State = peer.Role, shard.StateConnecting
 		case peer.ID == status.Primary:
-			status.Role, status.State = shard.RolePrimary, shard.StateLeading
+			status.Role, status.State, status.SpaceRefusal = shard.RolePrimary, shard.StateLeading, n.SpaceRefusal
 		case peer.Parent == "":
 			status.Role, status.State, status.Parent = peer.Role, shard.StateStreaming, status.Primary
 		case n.IsDown[peer.Parent]:

@@ -22,9 +22,9 @@
  * @property {string} [drain_pending]
  * @property {string} [detail]
  *
- * @typedef {{node_count: number, zone: boolean, critical_zones?: string[]}} Tolerance
+ * @typedef {{unknown?: boolean, node_count: number, zone: boolean, critical_zones?: string[]}} Tolerance
  *
- * @typedef {{survives: boolean, critical_regions?: string[], loses: string, loss_ms: number, max_region_lag_ms?: number}} RegionLoss
+ * @typedef {{survives: boolean, unknown?: boolean, critical_regions?: string[], loses: string, loss_ms: number, max_region_lag_ms?: number}} RegionLoss
  *
  * @typedef {object} ShardStatus
  * @property {number} id

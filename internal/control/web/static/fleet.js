@@ -3,7 +3,7 @@
 /** @import { NodeStatus, ShardStatus, Status } from "./api.js" */
 import { html, keepOrderWhileInUse } from "./dom.js";
 import {
-  classifyShard, compareNames, describeRegionLoss, describeTolerance, formatMaxLag, groupByZone, isUnreachable, isVoter, renderAction, renderBadge,
+  classifyShard, compareNames, describeRegionLoss, describeTolerance, formatMaxLag, groupByZone, hasPrimary, isUnreachable, isVoter, renderAction, renderBadge,
   renderDrainAction,
 } from "./format.js";
 
@@ -21,7 +21,7 @@ const renderRatio = (label, count, total, shortfallSeverity, unknownCount) =>
 /** @type {(shards: ShardStatus[]) => Element} */
 function renderWeakest(shards) {
   if (shards.some((shard) => !shard.writable && !shard.unknown)) return renderBadge("not writable", "bad");
-  if (shards.some((shard) => shard.unknown)) return renderBadge("unknown", "warning");
+  if (shards.some((shard) => shard.unknown || shard.tolerance.unknown)) return renderBadge("unknown", "warning");
   const { label, severity } = describeTolerance({
     node_count: Math.min(...shards.map(({ tolerance }) => tolerance.node_count)), zone: shards.every(({ tolerance }) => tolerance.zone),
   }, "voter");
@@ -72,7 +72,7 @@ export function renderFleet(status, selectedShard) {
     renderTolerances(status, shards),
     html("nav", { class: "shards", "aria-label": "Shards" }, shards.map((shard) => {
       const { severity, label } = classifyShard(shard);
-      const description = `Shard ${shard.id}: ${label}, ${shard.writable ? "" : "last known "}primary ${shard.primary || "none"}, ` +
+      const description = `Shard ${shard.id}: ${label}, ${hasPrimary(shard) ? "" : "last known "}primary ${shard.primary || "none"}, ` +
         `lag ${formatMaxLag(shard.nodes, [shard])}`;
       return html("a", {
         href: `#shard=${shard.id}`, class: severity, title: description, "aria-label": description, "aria-current": shard.id === selectedShard,

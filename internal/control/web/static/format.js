@@ -26,7 +26,8 @@ export function formatTime(time) {
 export const classifyNode = ({ health }) => (health === "current" ? "good" : health === "degraded" ? "warning" : "bad");
 
 /** @type {(tolerance: Tolerance, memberNoun: string) => {severity: Severity, label: string}} */
-export function describeTolerance({ node_count: count, zone, critical_zones: zones }, memberNoun) {
+export function describeTolerance({ unknown, node_count: count, zone, critical_zones: zones }, memberNoun) {
+  if (unknown) return { severity: "warning", label: "survives: unknown" };
   if (count === 0) return { severity: "bad", label: "survives no further failure" };
   const label = `survives ${count} ${memberNoun}${count > 1 ? "s" : ""}`;
   if (zone) return { severity: "good", label: `${label} or a zone` };
@@ -35,7 +36,7 @@ export function describeTolerance({ node_count: count, zone, critical_zones: zon
 
 /** @type {(loss: RegionLoss | undefined) => string} */
 export function describeRegionLoss(loss) {
-  if (!loss) return "unknown";
+  if (!loss || loss.unknown) return "unknown";
   if (loss.survives) return "survived";
   if (loss.loses === "nothing") return `stops writes (${loss.critical_regions?.join(", ")})`;
   if (loss.loses !== "recent") return "loses everything";
@@ -48,6 +49,12 @@ export function classifyShard(shard) {
   if (!shard.writable) return { severity: "bad", label: "not writable" };
   return shard.healthy ? { severity: "good", label: "healthy" } : { severity: "warning", label: "degraded" };
 }
+
+/**
+ * Reports whether a working primary answers, even if it refuses payments.
+ * @type {(shard: ShardStatus) => boolean}
+ */
+export const hasPrimary = (shard) => shard.writable || shard.region_loss !== undefined;
 
 /** @type {(node: NodeStatus) => boolean} */
 export const isUnreachable = (node) => node.state === "unreachable";

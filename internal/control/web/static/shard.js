@@ -3,7 +3,8 @@
 /** @import { NodeStatus, ShardStatus } from "./api.js" */
 import { html } from "./dom.js";
 import {
-  classifyNode, classifyShard, describeRegionLoss, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatSlots, formatTime, isUnreachable,
+  classifyNode, classifyShard, describeRegionLoss, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatSlots, formatTime, hasPrimary,
+  isUnreachable,
   renderAction, renderBadge, renderDrainAction, renderWarnings,
 } from "./format.js";
 import { renderTree } from "./tree.js";
@@ -44,7 +45,7 @@ function renderNode(shard, node) {
 export function renderShard(shard, selectedID, hasSpares) {
   const { severity, label } = classifyShard(shard);
   const tolerance = describeTolerance(shard.tolerance, "voter");
-  const qualifier = shard.writable ? "" : "last known ";
+  const qualifier = hasPrimary(shard) ? "" : "last known ";
   const selected = shard.nodes.find((node) => node.id === selectedID);
   return html("section", { id: "shard" },
     html("div", { class: "heading" },

@@ -5,19 +5,19 @@
 import { html, svg } from "./dom.js";
 import { formatDuration, formatIdentifier, formatTime, renderBadge } from "./format.js";
 
-const chart = { width: 440, height: 170, left: 50, right: 12, top: 10, bottom: 24 };
+const chart = { width: 440, height: 170, left: 64, right: 12, unknownRow: 10, top: 32, bottom: 24 };
 const unreadLogText = "The audit log has not been read, so recent events may be missing.";
 export const maxEventLimit = 10_000;
 /** The kinds of events that stand for changes of primary without an event of their own. */
 export const gapKinds = ["unrecorded_primary", "election_summary"];
 const minSpanMs = 60_000;
 /** The duration axis is logarithmic, with a line at each of these values. */
-const durationTicksMs = [1, 10, 100, 1000, 10_000];
+const durationTicksMs = [1, 10, 100, 1000, 10_000, 100_000];
 
 /** @type {(event: AuditEvent) => string} */
 const describeChange = (event) =>
   `${event.kind} of shard ${event.shards?.join(", ")} to epoch ${event.epoch} at ${formatTime(event.time)}` +
-  (event.duration_ms ? `, in ${formatDuration(event.duration_ms)}` : "");
+  (event.duration_ms ? `, in ${formatDuration(event.duration_ms)}` : ", of unknown duration");
 
 /**
  * @param {EventLog} log failovers and switchovers
@@ -41,8 +41,8 @@ export function renderTimeline({ events, error, isTruncated }, hasStore) {
     svg("text", { x: chart.left - 8, y: scaleDuration(tick) + 4, class: "summary end" }, formatDuration(tick).replace(".0", "")),
   ]);
   const marks = changes.map((event, index) => {
-    const [x, y] = [scaleTime(times[index]), scaleDuration(event.duration_ms ?? 0)];
-    return svg("a", { href: `#shard=${event.shards?.[0]}`, class: `mark ${event.kind}` },
+    const [x, y] = [scaleTime(times[index]), event.duration_ms ? scaleDuration(event.duration_ms) : chart.unknownRow];
+    return svg("a", { href: `#shard=${event.shards?.[0]}`, class: `mark ${event.kind}${event.duration_ms ? "" : " unknown-duration"}` },
       svg("title", {}, describeChange(event)), svg("path", { d: `M${x},${baseline} V${y}` }), svg("circle", { cx: x, cy: y, r: 4 }));
   });
   const renderLegend = (/** @type {string} */ kind) =>
@@ -54,6 +54,7 @@ export function renderTimeline({ events, error, isTruncated }, hasStore) {
     html("div", { class: "heading" }, html("h2", {}, "Changes of primary"), renderLegend("failover"), renderLegend("switchover")),
     svg("svg", { viewBox: `0 0 ${chart.width} ${chart.height}`, role: "group", "aria-label": "Duration of each change of primary over time" },
       grid,
+      svg("text", { x: chart.left - 8, y: chart.unknownRow + 4, class: "summary end" }, "unknown"),
       svg("text", { x: chart.left, y: chart.height - 4, class: "summary" }, formatTime(endTime - spanMs)),
       svg("text", { x: chart.width - chart.right, y: chart.height - 4, class: "summary end" }, "now"),
       marks),
