@@ -116,6 +116,15 @@ func parseBalanceAt(call *Call) error {
 	return nil
 }
 
+// IsShortLedgerRead reports whether the call is a BALANCE AT, or a STATEMENT of at most the default number of lines.
+func (c *Call) IsShortLedgerRead() bool {
+	if c.spec.Name != "statement" {
+		return c.spec == balanceAtSpec
+	}
+	query, err := parseStatementQuery(c.operands[1:])
+	return err == nil && query.count <= defaultStatementCount
+}
+
 // GetBalanceTime returns the time of a BALANCE AT, whose reply is STALE until ReadClosedTime has reached it. For a transaction it returns the latest.
 func (c *Call) GetBalanceTime() (timeMs int64, isBalanceAt bool) {
 	if c.spec == balanceAtSpec {

@@ -165,8 +165,7 @@ func (s *session) addCall(added *operation) {
 		added.class = classSharedWrite
 	}
 	added.isLargeWrite = added.IsLargeWrite()
-	_, hasToken := call.ReadAfter()
-	added.IsRecordable = added.IsDataRead && added.class != classDedicated && !hasToken && !call.UsesWatch()
+	added.IsRecordable = added.IsDataRead && (added.class != classDedicated || call.IsShortLedgerRead()) && !call.UsesWatch()
 	s.addOperation(added)
 }
 
