@@ -48,11 +48,17 @@ func (h *Host) hasContact() bool {
 // hasLostShard becomes true after contactTimeout without contact, and false as soon as contact returns.
 func (h *Host) hasLostShard() bool { return h.isContactOverdue.Load() && !h.hasContact() }
 
+// hasOnlySavedRole reports whether the routes name this node as the primary, and it has not led since its start.
+func (h *Host) hasOnlySavedRole() bool {
+	routes := h.routes.Load()
+	return h.ledAt.Load() == nil && routes != nil && h.spec.Shard < len(routes.Shards) && routes.Shards[h.spec.Shard].Primary == h.NodeID
+}
+
 func (h *Host) getConnectivity() server.Connectivity {
 	switch {
 	case !h.hasLostShard():
 		return server.Connected
-	case h.store.IsRefused(): // A node that was removed while it was down never learns its shard's primary again.
+	case h.store.IsRefused(), h.hasOnlySavedRole(): // A node that was removed while it was down never learns its shard's primary again.
 		return server.Isolated
 	case h.routes.ReachesOtherShard():
 		return server.ShardUnreachable

@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/devtools/devcluster"
@@ -75,10 +76,24 @@ func TestWaitingSpareAndReplacedPrimaryRefuseRequests(t *testing.T) {
 	}
 	old, err := h.WaitForPrimary(h.ctx, 0)
 	h.check(err)
-	h.check(h.Stop(old.ID))
+	h.check(h.Kill(old.ID))
 	h.waitForEvent(adminapi.EventNodeReplaced, old.ID)
 	h.check(h.StartProcesses(old.ID))
 	user := redis.NewClient(&redis.Options{Addr: old.Client.Address, TLSConfig: h.NewClientTLS(), Username: "application", Password: h.ReadPassword("application")})
 	defer user.Close()
-	h.waitForTexts(func() (string, error) { return user.Do(h.ctx, "CLUSTER", "SLOTS").String(), nil }, "CLUSTERDOWN")
+	readSlots := func() (string, error) { return user.Do(h.ctx, "CLUSTER", "SLOTS").String(), nil }
+	h.waitForTexts(readSlots, "CLUSTERDOWN")
+
+	h.check(h.Kill(controllerIDs...))
+	h.check(h.Stop(old.ID))
+	h.check(h.StartProcesses(old.ID))
+	ownEntry := "[0 8191 [" + strings.Replace(old.Client.Address, ":", " ", 1)
+	var slots string
+	wakeup.PollUntil(h.ctx, func() bool { // It names itself until it has found no contact.
+		slots, _ = readSlots()
+		return strings.Contains(slots, "CLUSTERDOWN") || strings.Contains(slots, "[8192 16383") && !strings.Contains(slots, ownEntry)
+	})
+	if !strings.Contains(slots, "CLUSTERDOWN") && (!strings.Contains(slots, "[0 8191") || strings.Contains(slots, ownEntry)) {
+		t.Errorf("without a controller: reply=%s, expected CLUSTERDOWN or another primary", slots)
+	}
 }

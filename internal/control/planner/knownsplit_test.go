@@ -1,0 +1,37 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/base/knownissuetest"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
+)
+
+// The source's survivors were down from before the split, and all nodes of the child are down now. The store is lost.
+func TestRecoveryNoticesSplitOfWhichNoSurvivorHasHeard(t *testing.T) {
+	view := newReadySplit(t).withPhase(topology.SplitForking)
+	view.Source = loseRegions(view.Source, "east", "west")
+	if !view.Advance().IsFork {
+		t.Fatal("the split does not fork without the source's remote nodes; make this a regression test")
+	}
+	source := loseRegions(newShard(0), "home")
+	source.Record = shard.Record{}
+	forks := NewForkView([]Shard{source}, 1).ImposeLostSplits()
+	_, err := forks.DescribeSplitsOf(source, adminapi.Request{ConfirmStopped: []string{"home", "east", "west"}})
+	knownissuetest.ExpectFailure(t, err == nil && len(forks.ListForks()) == 0, "the source takes all slots, with error=%v", err)
+}
+
+func TestSpareWithFullDiskIsWithdrawn(t *testing.T) {
+	view := applyReplacements(advanceTime(newSpareView([]Shard{loseNodes(newShard(0), "v5")}, 1, "c", "c2"), time.Minute))
+	view.Shards[0] = changeHealth(setCondition(view.Shards[0], Stable, "c-1"), "c-1", func(health *Health) {
+		health.Status.State, health.Status.Disk.Space = shard.StateRebuilding, nodeapi.SpaceFull
+	})
+	result := applyReplacements(advanceTime(advanceTime(view, time.Minute), time.Hour)).Shards[0]
+	isWaiting := slices.Equal(listSpareIDs(result), []string{"c-1"}) && result.Layout.Replacements["c-1"].Phase == topology.ReplacementCopying
+	knownissuetest.ExpectFailure(t, isWaiting, "replacements=%v after an hour", result.Layout.Replacements)
+}
