@@ -178,6 +178,11 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 		fillDisks(95)
 		return strings.Contains(fmt.Sprint(sendNewPayment()), "UNCERTAIN cause=diskfull")
 	})
+	r.WaitUntil("the status shows the refusal", func() bool {
+		fillDisks(95)
+		status, err := r.WaitForShard(t.Context(), 0, adminapi.ShardStatus.HasPrimary)
+		return err == nil && !status.Writable
+	})
 	receipt, err := payer.Transfer(t.Context(), newLargePayment(0))
 	if err != nil || !receipt.Duplicate {
 		t.Errorf("a retry on a full disk gave receipt=%+v and error=%v, expected a duplicate", receipt, err)
