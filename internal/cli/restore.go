@@ -168,11 +168,11 @@ func (r *restoreReport) restoreNodes(ctx context.Context) (err error) {
 			}
 		}
 	}()
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSnapshots)
 	for index, node := range r.Nodes {
 		group.Go(func() (err error) {
-			staged[index], err = node.plan.Stage(ctx, node.options, restoreMemoryBudget)
+			staged[index], err = node.plan.Stage(groupContext, node.options, restoreMemoryBudget)
 			return err
 		})
 	}
@@ -184,7 +184,7 @@ func (r *restoreReport) restoreNodes(ctx context.Context) (err error) {
 		states[node.Shard], node.Result = staged[index].Channels, &staged[index].Result
 		if err := reconcile.CheckPeers(states[node.Shard], r.permittedPeers); err != nil {
 			return fmt.Errorf("shard=%d knows of a split that the target of the split's source precedes: %w. Nothing is installed. %s, "+
-				"or pass --accept-missing-shards to keep half payments that no command repairs", node.Shard, err, describeEarlierTarget(r.plans, node.plan))
+				"or pass --accept-missing-shards to keep half payments that no command repairs", node.Shard, err, describeEarlierTarget(ctx, r.plans, node.plan))
 		}
 	}
 	r.Channels = reconcile.CheckChannels([3]map[int]channel.State{states, states, states})

@@ -75,11 +75,13 @@ func describeUnarchivedShards(plans map[int]backup.Plan) string {
 	return fmt.Sprintf("the location has nothing of shards=%s, so they are restored as of their splits, without any later write. ", formatShards(unarchived))
 }
 
-// describeEarlierTarget advises a target that precedes that of refused.
-func describeEarlierTarget(plans map[int]backup.Plan, refused backup.Plan) string {
+// describeEarlierTarget advises a target that precedes that of refused. It names a time only if every shard's archive covers it.
+func describeEarlierTarget(ctx context.Context, plans map[int]backup.Plan, refused backup.Plan) string {
 	earliest := slices.MinFunc(slices.Collect(maps.Values(plans)), func(a, b backup.Plan) int { return a.Time.Compare(b.Time) })
-	if !earliest.Time.Before(refused.Time) {
-		return "Restore every node to a --time before that split"
+	shardCount := earliest.Generation.ShardCount
+	_, err := earliest.Repository.PlanShards(ctx, shardCount, slices.Repeat([]backup.Target{{Time: earliest.Time}}, shardCount))
+	if err != nil || !earliest.Time.Before(refused.Time) {
+		return "Give each shard a --gtid from before that split, within the ranges of `cascade backup list`, and then run `cascade reconcile --repair`"
 	}
 	return fmt.Sprintf("Restore every node with --time %s, at which shard=%d stops", earliest.Time.UTC().Format(time.RFC3339Nano), earliest.Repository.Shard)
 }
