@@ -141,7 +141,8 @@ func (r watchedReader) Read(buffer []byte) (int, error) {
 	r.watchdog.Reset(stallTimeout)
 	defer r.watchdog.Stop()
 	size, err := r.reader.Read(buffer)
-	if size > 0 && r.observeProgress != nil {
+	// A read that the watchdog has ended also returns the start of a chunk, which arrived a stallTimeout ago.
+	if size > 0 && r.observeProgress != nil && (err == nil || errors.Is(err, io.EOF)) {
 		r.observeProgress(size)
 	}
 	return size, err

@@ -28,7 +28,7 @@ func TestDonorLearnsOfDamageThatReceiverFinds(t *testing.T) {
 	}
 }
 
-// The last byte of the second stream arrives later than that of the first, which therefore stalls before the session does.
+// The first stream falls silent within a chunk of HTTP. The last byte of the second arrives later, so the first stalls before the session does.
 func TestSilentDonorCostsOneStallTimeout(t *testing.T) {
 	t.Parallel()
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
@@ -39,13 +39,23 @@ func TestSilentDonorCostsOneStallTimeout(t *testing.T) {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		if requestCount.Add(1) == 2 {
-			time.Sleep(time.Second)
-			_, _ = writer.Write([]byte{1})
-			_ = http.NewResponseController(writer).Flush()
+		connection, _, err := http.NewResponseController(writer).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
 		}
-		<-request.Context().Done()
+		defer connection.Close()
+		const header = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+		switch requestCount.Add(1) {
+		case 1:
+			_, _ = io.WriteString(connection, header+"40\r\nx")
+		case 2:
+			time.Sleep(time.Second)
+			_, _ = io.WriteString(connection, header+"1\r\nx\r\n")
+		}
+		_, _ = io.Copy(io.Discard, connection)
 	})
+	startedAt := time.Now()
 	client := snapshot.Client{HTTPClient: http.DefaultClient, URL: donor.URL, ClusterID: snapshottest.ClusterID}
 	require(t, client.WithSession(t.Context(), func(ctx context.Context, session *snapshot.Session) error {
 		var streams sync.WaitGroup
@@ -59,7 +69,7 @@ func TestSilentDonorCostsOneStallTimeout(t *testing.T) {
 		streams.Wait()
 		return nil
 	}))
-	if count := requestCount.Load(); count != 2 {
-		t.Errorf("request_count=%d, expected no stream to be repeated", count)
+	if elapsed := time.Since(startedAt); elapsed >= 30*time.Second {
+		t.Errorf("elapsed=%v with request_count=%d, expected about 16 s, and not two stall timeouts", elapsed, requestCount.Load())
 	}
 }

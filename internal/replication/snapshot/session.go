@@ -143,7 +143,14 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 	buffer := make([]byte, min(maxChunkSize, part.Size))
 	client := s.observeClient()
 	var writeErr error
+	isRetry := false
 	err := retry(ctx, func() (hasProgress bool, err error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if isRetry {
+			defer s.limitRetry(cancel).Stop()
+		}
+		isRetry = true
 		err = client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), nil, func(body io.Reader) error {
 			for part.Size > 0 {
 				data, err := readChunk(body, part.Offset, buffer[:min(maxChunkSize, part.Size)])
@@ -158,9 +165,6 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 			_, _ = body.Read(buffer) // Reading the end of the body lets the connection be reused.
 			return nil
 		})
-		if errors.Is(err, errStalled) {
-			s.waitForProgress(ctx)
-		}
 		if err != nil && time.Since(*s.progressAt.Load()) >= stallTimeout {
 			err = fmt.Errorf("%w: %w", errSessionStalled, err)
 		}
@@ -172,12 +176,14 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 	return writeErr
 }
 
-// waitForProgress returns once another stream has progressed, or none has for stallTimeout. A new request to a silent donor would double that time.
-func (s *Session) waitForProgress(ctx context.Context) {
+// limitRetry cancels a repeated request once the session has stalled. With a stallTimeout of its own, it would wait twice for a silent donor.
+func (s *Session) limitRetry(cancel context.CancelFunc) *time.Timer {
 	progressAt := s.progressAt.Load()
-	ctx, cancel := context.WithDeadline(ctx, progressAt.Add(stallTimeout))
-	defer cancel()
-	wakeup.PollUntil(ctx, func() bool { return s.progressAt.Load() != progressAt })
+	return time.AfterFunc(time.Until(progressAt.Add(stallTimeout)), func() {
+		if s.progressAt.Load() == progressAt {
+			cancel()
+		}
+	})
 }
 
 func (p Part) formatQuery() url.Values {
