@@ -12,11 +12,10 @@ import (
 const groupCheckInterval = 100 * time.Millisecond
 
 // followControllerGroup keeps the store's client connected to the group of the adopted store, until ctx ends.
-// The client starts with the group of Cluster.Controllers.
-func (h *Host) followControllerGroup(ctx context.Context) {
-	connectedGroup := ""
+// The client starts with connectedGroup.
+func (h *Host) followControllerGroup(ctx context.Context, connectedGroup string) {
 	for isRunning := len(h.Cluster.StandbyControllers) > 0; isRunning; isRunning = wakeup.Sleep(ctx, groupCheckInterval) {
-		group := shard.GetControllerGroup(h.directory.State().StoreID)
+		group := h.getControllerGroup()
 		if group == connectedGroup {
 			continue
 		}
@@ -28,4 +27,13 @@ func (h *Host) followControllerGroup(ctx context.Context) {
 		}
 		connectedGroup = group
 	}
+}
+
+// getControllerGroup returns the group of the adopted store. An empty node of a split takes that of its assignment,
+// since another group's store may still have a canceled child with its shard's number.
+func (h *Host) getControllerGroup() string {
+	if storeID := h.directory.State().StoreID; storeID != "" {
+		return shard.GetControllerGroup(storeID)
+	}
+	return h.spare.getControllerGroup()
 }

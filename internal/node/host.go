@@ -145,8 +145,9 @@ func (h *Host) serve(ctx context.Context) (err error) {
 	// The store and the admin API outlast ctx, because the switchover needs them.
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	group := h.spare.getControllerGroup()
 	h.store, err = metadata.Connect(background, metadata.Options{
-		Endpoints: h.Cluster.ListStoreAddresses(), Dial: h.Network.DialWithoutTLS, TLS: h.Network.NewClientTLS(h.Cluster.ListStoreIdentities()...),
+		Endpoints: h.Cluster.SelectControllerGroup(group).ListStoreAddresses(), Dial: h.Network.DialWithoutTLS, TLS: h.Network.NewClientTLS(h.Cluster.ListStoreIdentities()...),
 		ClusterID: h.Cluster.ID, Logger: h.Logger,
 	})
 	if err != nil {
@@ -164,7 +165,7 @@ func (h *Host) serve(ctx context.Context) (err error) {
 	defer cancel()
 	defer h.rebuilder.GetForwarder().Close()
 	h.Network.ExpectServers(h.findServers)
-	goroutines.Go(func() { h.followControllerGroup(background) })
+	goroutines.Go(func() { h.followControllerGroup(background, group) })
 	h.followStore(background, &goroutines)
 	goroutines.Go(func() { h.serveAdmin(background, listener) })
 	goroutines.Go(func() { h.trackBackupProgress(background) })

@@ -124,7 +124,9 @@ func (s *spare) registerRoutes(mux *http.ServeMux, h *Host) {
 			Role: h.getRole(), Promotable: h.getMembers()[s.spec.ID].Promotable,
 		}
 		if s.assignment != nil {
-			status.Assignment = &nodeapi.Assignment{Shard: s.assignment.Shard, ID: s.assignment.ID}
+			status.Assignment = &nodeapi.Assignment{
+				Shard: s.assignment.Shard, ID: s.assignment.ID, SplitID: s.assignment.SplitID, ControllerGroup: s.assignment.ControllerGroup,
+			}
 			status.MayHaveFork = h.mayHaveFork()
 		}
 		return status, nil
@@ -135,7 +137,7 @@ func (s *spare) registerRoutes(mux *http.ServeMux, h *Host) {
 	mux.Handle("POST "+nodeapi.SpareReleasePath, s.handleChange(func(requested datadir.Assignment) (datadir.Assignment, bool) {
 		isCurrent := s.assignment != nil && *s.assignment == requested
 		requested.IsReleased = true
-		return requested, isCurrent
+		return requested, isCurrent && (requested.SplitID == "" || !h.mayHaveFork()) // The controller's poll may be seconds old.
 	}))
 }
 
@@ -149,7 +151,7 @@ func (s *spare) handleChange(change func(requested datadir.Assignment) (next dat
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		next, isAllowed := change(datadir.Assignment{Shard: requested.Shard, ID: requested.ID})
+		next, isAllowed := change(datadir.Assignment{Shard: requested.Shard, ID: requested.ID, SplitID: requested.SplitID, ControllerGroup: requested.ControllerGroup})
 		if !isAllowed {
 			err = jsonhttp.Errorf(http.StatusConflict, "spare node=%s has assignment=%+v, and refuses the request for shard=%d", s.spec.ID, s.assignment, requested.Shard)
 		} else {
@@ -165,6 +167,16 @@ func (s *spare) handleChange(change func(requested datadir.Assignment) (next dat
 		s.assignment = &next
 		s.endPhase()
 	}
+}
+
+// getControllerGroup returns that of the assignment. s may be nil.
+func (s *spare) getControllerGroup() string {
+	if s == nil {
+		return ""
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.assignment.ControllerGroup
 }
 
 // mayHaveFork is nodeapi.SpareStatus.MayHaveFork. A node without storage has nothing to lose.

@@ -63,6 +63,33 @@ func TestSplitRunsUnderStandbyControllers(t *testing.T) {
 	h.expectKey(highKey)
 }
 
+// The home group's store keeps a canceled shard 1 when the other takes over, and a later split gets that number.
+func TestSplitIgnoresCanceledSplitInStoreOfOtherGroup(t *testing.T) {
+	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
+	h.writeKey(highKey)
+	h.check(h.Partition([]string{"west-a-spare1-1"}, []string{devcluster.TargetNodes}))
+	h.waitForFreeSpares(len(h.Config.SpareNodes))
+	h.run("split-shard 0 --no-wait --id first")
+	h.waitForStatus(func(status adminapi.Status) bool { return len(status.Splits) == 1 && status.Splits[0].CurrentCount > 0 })
+	h.run("operations cancel first")
+	h.check(h.Heal())
+	h.waitForFreeSpares(len(h.Config.SpareNodes))
+	h.run("recover-store --region east")
+	h.waitForFreeSpares(len(h.Config.SpareNodes))
+	h.run("split-shard 0 --slots 8192-16383", "new shard 1")
+	h.expectKey(highKey)
+
+	const id = "home-a-spare1-1"
+	spare, err := h.Config.FindNode(id)
+	h.check(err)
+	nodes := nodeapi.NewClient(h.useCertificate("c1").HTTPClient(), h.Network.URL)
+	status, err := nodes.GetSpareStatus(h.ctx, spare.Admin.Address)
+	h.check(err)
+	if err := nodes.ReleaseSpare(h.ctx, spare.Admin.Address, *status.Assignment); err == nil || !strings.Contains(err.Error(), "refuses") {
+		t.Errorf("the release of node=%s after the fork has error=%v, expected a refusal", id, err)
+	}
+}
+
 // The home region is lost with the store while the new shard's nodes in east are empty.
 func TestRegionFailoverCancelsSplitOnlyOnceRegionProvesEmpty(t *testing.T) {
 	h := startWithSpares(t, "standby_regions.yaml", 2, 1)

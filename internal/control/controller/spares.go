@@ -184,7 +184,7 @@ func (c *controller) watchSpares(ctx context.Context) {
 		for _, request := range view.PlanSpareRequests() {
 			affected[request.Assignment.Shard] = true
 		}
-		if len(affected) == 0 || !c.election.isLeader() {
+		if len(affected) == 0 || !c.election.isLeader() || c.checkInCharge() != nil {
 			continue
 		}
 		if err := c.replaceNodes(ctx, spares, slices.Collect(maps.Keys(affected))); err != nil && ctx.Err() == nil {

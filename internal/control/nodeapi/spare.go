@@ -21,6 +21,9 @@ type Assignment struct {
 	Shard int `json:"shard"`
 	// ID is random, so that a delayed release cannot end a later assignment to the same shard.
 	ID string `json:"id"`
+	// SplitID and ControllerGroup are set for a node that joins a split before its fork. They name that split, and the group whose store has it.
+	SplitID         string `json:"split_id,omitempty"`
+	ControllerGroup string `json:"controller_group,omitempty"`
 }
 
 // SpareStatus describes a spare node.

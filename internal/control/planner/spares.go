@@ -163,7 +163,7 @@ type SpareRequest struct {
 
 // PlanSpareRequests assigns each waiting spare that is a member to its shard, and releases those that were withdrawn.
 // A release erases data, so it needs the layout's record of the withdrawal, and a working primary that no longer counts the node.
-// The node of a canceled split must say itself that it has no fork, since the store may be an old copy.
+// The node of a canceled split must say itself that it has no fork, since the store may be an old copy. It checks that again when it is released.
 func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
 	shards := v.IndexMembers()
 	for _, spare := range v.Spares {
@@ -172,15 +172,29 @@ func (v SpareView) PlanSpareRequests() (requests []SpareRequest) {
 			continue
 		}
 		if shard, isMember := shards[id]; isMember && assignment == nil && spare.DescribeDefect() == "" && shard.IsStoreCurrent() {
-			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: nodeapi.Assignment{Shard: shard.ID}})
+			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: shard.buildAssignment()})
 		} else if !isMember && assignment != nil && slices.ContainsFunc(v.Shards, func(shard Shard) bool {
-			isCanceledChild := shard.Layout.Split.IsCanceled() && shard.IsStoreCurrent() && !spare.Status.MayHaveFork
+			isCanceledChild := shard.hasCanceledSplitOf(id, *assignment) && shard.IsStoreCurrent() && !spare.Status.MayHaveFork
 			return shard.ID == assignment.Shard && (isCanceledChild || shard.Layout.Withdrawn[id] && shard.isSettled() && !shard.isInQuorum(id))
 		}) {
 			requests = append(requests, SpareRequest{Node: spare.Node, Assignment: *assignment, IsRelease: true})
 		}
 	}
 	return requests
+}
+
+func (s Shard) buildAssignment() nodeapi.Assignment {
+	if state := s.Layout.Split; state.AwaitsFork() {
+		return nodeapi.Assignment{Shard: s.ID, SplitID: state.ID, ControllerGroup: shard.GetControllerGroup(s.Record.StoreID)}
+	}
+	return nodeapi.Assignment{Shard: s.ID}
+}
+
+// hasCanceledSplitOf reports whether the shard is the canceled child that node id has joined. A later split may have reused its number,
+// and a layout without members has no node that could show it to be outdated. An assignment by release 0.5.0 names no split.
+func (s Shard) hasCanceledSplitOf(id string, assignment nodeapi.Assignment) bool {
+	state := s.Layout.Split
+	return state.IsCanceled() && (assignment.SplitID == "" && s.Layout.Withdrawn[id] || assignment.SplitID != "" && assignment.SplitID == state.ID)
 }
 
 // isSettled reports whether the shard commits, and its layout is the one that its nodes follow.

@@ -131,7 +131,7 @@ func TestChildTakesNumberOfCanceledSplitOnlyOnceItsNodesAreErased(t *testing.T) 
 			t.Fatalf("child=%d, error=%v; expected child=%d", child.ID, err, expected)
 		}
 	}
-	view.Spares[0].Status = nodeapi.SpareStatus{Build: shard.CurrentBuild, Assignment: &nodeapi.Assignment{Shard: 1}, MayHaveFork: true}
+	view.Spares[0].Status = nodeapi.SpareStatus{Build: shard.CurrentBuild, Assignment: &nodeapi.Assignment{Shard: 1, SplitID: "split"}, MayHaveFork: true}
 	if requests := view.PlanSpareRequests(); len(requests) > 0 {
 		t.Fatalf("requests=%+v would erase a node that may have the fork", requests)
 	}

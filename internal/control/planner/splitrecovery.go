@@ -122,6 +122,13 @@ func PlanWithdrawal(child Shard) RecoveryPlan {
 	if child.Layout.Split != nil {
 		state = *child.Layout.Split
 	}
+	for _, node := range child.Layout.ListNodes() { // Only the split's own ID releases its nodes.
+		for _, routed := range child.Health[node.ID].Status.RoutedSplits {
+			if routed.Child == child.ID {
+				state.Split = routed.Split
+			}
+		}
+	}
 	return RecoveryPlan{
 		Record: shard.Record{Revision: child.Record.Revision, Configuration: durability.Configuration{Rule: child.Layout.Rule}},
 		Layout: withdrawChild(child.Layout, state, "the store was lost during the split"),

@@ -19,6 +19,9 @@ const (
 type Assignment struct {
 	Shard int    `json:"shard"`
 	ID    string `json:"id"`
+	// SplitID and ControllerGroup are those of nodeapi.Assignment.
+	SplitID         string `json:"split_id,omitempty"`
+	ControllerGroup string `json:"controller_group,omitempty"`
 	// IsReleased is true from the end of the assignment until its data is erased.
 	IsReleased bool `json:"is_released,omitempty"`
 }
