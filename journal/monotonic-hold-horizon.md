@@ -13,6 +13,10 @@ What remains to decide is how much a new primary adds for the time since its pre
 | The last applied horizon plus its age, if a later write is unapplied | Not built, since it is unsafe. The later write may be another primary's, which has lost time and placed holds on that scale. |
 | The time since the write's frame reached this process | Chosen. The element names its GTID, and the executor keeps the arrival times of the log's last 128 steps of 10 ms. |
 
+That alone lost the outage too, as a tester, which is a model, [found](bugs/partition-extends-holds.md): a primary that is cut off writes the clock again, and its successor gets that frame only when the partition ends.
+So each write also names an *anchor*: an earlier write of its epoch that had committed, and the most time that has passed since that was built. The successor takes the earlier of the two dates.
+An anchor only dates the last write. It does not reuse an earlier horizon, so it stays safe if a primary has lost time between the two.
+
 Only a frame of the same epoch dates the write. A frame of a later epoch seems to, but a deposed primary can write after it, and a third primary can still commit that write.
 
 A process that has restarted counts from its start. So a stop of all voters delays the live holds by its duration, as the manual has always allowed. Making that up would need the wall clocks again.

@@ -101,7 +101,7 @@ func testWallClockOfPrimary(t *testing.T, connection *commandtest.Connection) {
 	expectReply(t, connection, "ACCOUNT.OPEN {a}x CURRENCY EUR FLOOR -10", "*2 ok...")
 	expectReply(t, connection, "HOLD {a}h {a}x 1 TIMEOUT 1000", "*2 ok...")
 	store.Now.Latest = store.Now.Latest.Add(time.Hour)
-	if err := store.GetInterpreter().AdvanceLedgerClock(store, command.LedgerClockInterval); err != nil {
+	if err := store.GetInterpreter().AdvanceLedgerClock(store, command.LedgerClockInterval, command.ClockAnchor{}); err != nil {
 		t.Fatal(err)
 	}
 	expectReply(t, connection, "HGET {a}h status", "held")
@@ -143,7 +143,7 @@ func testSteadyClocksBehindHorizon(t *testing.T, connection *commandtest.Connect
 	expectReply(t, connection, "HOLD {a}new {a}x 1 TIMEOUT 1000", "*2 ok...")
 	for _, expected := range []string{"held", "expired"} {
 		store.Now.Latest = store.Now.Latest.Add(999 * time.Millisecond)
-		if err := store.GetInterpreter().AdvanceLedgerClock(store, 999*time.Millisecond); err != nil {
+		if err := store.GetInterpreter().AdvanceLedgerClock(store, 999*time.Millisecond, command.ClockAnchor{}); err != nil {
 			t.Fatal(err)
 		}
 		expectReply(t, connection, "HGET {a}inherited status", expected)
@@ -233,7 +233,7 @@ func TestHorizonReachesScaleOfDeadlinesBeforeItBecomesMonotonic(t *testing.T) {
 	store.Now = synchronized
 	expectReply(t, connection, "HOLD {a}h {a}x 1 TIMEOUT 1000", "*2 ok...")
 	store.Version, store.Now.Earliest = shard.FormatVersion6, time.Time{}
-	if err := store.GetInterpreter().AdvanceLedgerClock(store, 0); err != nil {
+	if err := store.GetInterpreter().AdvanceLedgerClock(store, 0, command.ClockAnchor{}); err != nil {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{"held", "expired"} {

@@ -17,7 +17,7 @@ import (
 // The hold horizon gains only elapsed monotonic time, and a deadline is the horizon plus the timeout. No wall clock or steady clock
 // takes part, so none can end a hold early or late. Before format version 6 the horizon follows the voters' clocks instead.
 //
-//	prefixLedgerClock -> hold horizon, closed time (varints), GTID of the write, is monotonic (uvarints); release 0.5.0 writes and reads only the first two
+//	prefixLedgerClock -> hold horizon, closed time (varints), GTID of the write, is monotonic, anchor's sequence and age (uvarints); release 0.5.0 writes and reads only the first two
 
 // LedgerClockInterval is how often a primary must call AdvanceLedgerClock. A shard with accounts commits a frame this often, even if it is idle.
 const LedgerClockInterval = 500 * time.Millisecond
@@ -33,6 +33,16 @@ type ledgerClock struct {
 	writer gtid.GTID
 	// isMonotonic is false while the horizon follows the voters' clocks.
 	isMonotonic bool
+	anchor      ClockAnchor
+}
+
+// ClockAnchor dates a write of the clock by an earlier transaction of its epoch, which had committed by then.
+// A successor may get the write itself only at the end of an outage, but usually has had the anchor since before it.
+type ClockAnchor struct {
+	// Sequence is 0 if there is none.
+	Sequence gtid.Sequence
+	// MaxAge bounds the time from the anchor's build to the write, in whole milliseconds.
+	MaxAge time.Duration
 }
 
 // ledgerClockCache is the primary's copy.
@@ -51,14 +61,15 @@ func readLedgerClock(reader Reader) (clock ledgerClock, found bool, err error) {
 	input := decoder{remaining: encoded}
 	if clock.holdHorizonMs, clock.closedMs = input.readVarint(), input.readVarint(); len(input.remaining) > 0 {
 		clock.writer, clock.isMonotonic = input.readGTID(), input.readUvarint() == 1
+		clock.anchor = ClockAnchor{gtid.Sequence(input.readUvarint()), time.Duration(input.readUvarint()) * time.Millisecond}
 	}
 	return clock, true, input.err
 }
 
-// ReadLedgerClockWriter returns the transaction that has last written the clock, or zero if that is unknown.
-func ReadLedgerClockWriter(reader Reader) (gtid.GTID, error) {
+// ReadLedgerClockWriter returns the transaction that has last written the clock, or zero if that is unknown, and its anchor.
+func ReadLedgerClockWriter(reader Reader) (gtid.GTID, ClockAnchor, error) {
 	clock, _, err := readLedgerClock(reader)
-	return clock.writer, err
+	return clock.writer, clock.anchor, err
 }
 
 // ReadClosedTime returns the Unix time in milliseconds up to which BALANCE AT answers, or 0 on a shard without accounts.
@@ -89,7 +100,7 @@ func (e *execution) getHoldHorizon() (timeMs int64, err error) {
 func (e *execution) startLedgerClock() error {
 	err := e.loadLedgerClock()
 	if err == nil && !e.primary.ledgerClock.isStored {
-		e.putLedgerClock(0)
+		e.putLedgerClock(0, ClockAnchor{})
 	}
 	return err
 }
@@ -135,13 +146,13 @@ func (e *execution) computeDeadline(timeoutMs int64) int64 {
 	return (deadlineMs/holdBucketMs + 1) * holdBucketMs
 }
 
-func (e *execution) putLedgerClock(elapsed time.Duration) {
+func (e *execution) putLedgerClock(elapsed time.Duration, anchor ClockAnchor) {
 	cache := &e.primary.ledgerClock
 	e.advanceHoldHorizon(elapsed)
 	cache.closedMs, cache.isStored = e.getLineTime()-1, true
-	cache.writer = e.gtid
+	cache.writer, cache.anchor = e.gtid, anchor
 	encoded := appendGTID(appendVarints(e.writeBuffer[:0], cache.holdHorizonMs, cache.closedMs), cache.writer)
-	e.putElement(ledgerClockKey, appendUvarints(encoded, encodeBoolean(cache.isMonotonic)))
+	e.putElement(ledgerClockKey, appendUvarints(encoded, encodeBoolean(cache.isMonotonic), uint64(anchor.Sequence), uint64(anchor.MaxAge.Milliseconds())))
 }
 
 // getLineTime returns the time of a new line. A closed time far ahead of the shard's clock came from a wrong one, and is given up.
@@ -169,11 +180,11 @@ func (i *Interpreter) HasMonotonicHolds() bool { return i.state.ledgerClock.isMo
 
 // AdvanceLedgerClock commits the present time in transaction, if the shard has accounts. An error is as for Execute.
 // elapsed is at most the monotonic time since the stored clock was written. Holds age by that much.
-func (i *Interpreter) AdvanceLedgerClock(transaction Transaction, elapsed time.Duration) error {
+func (i *Interpreter) AdvanceLedgerClock(transaction Transaction, elapsed time.Duration, anchor ClockAnchor) error {
 	e := i.begin(transaction, nil)
 	err := e.loadLedgerClock()
 	if err == nil && i.state.ledgerClock.isStored {
-		e.putLedgerClock(elapsed)
+		e.putLedgerClock(elapsed, anchor)
 		err = e.sweepBusyAccounts()
 	}
 	if err != nil {

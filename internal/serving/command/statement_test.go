@@ -38,7 +38,7 @@ func newStatementFixture(t *testing.T) *statementFixture {
 // advanceTime also commits the new time.
 func advanceTime(t testing.TB, store *commandtest.Store, duration time.Duration) {
 	store.SetTime(store.Now.Latest.Add(duration))
-	if err := store.GetInterpreter().AdvanceLedgerClock(store, max(duration, 0)); err != nil {
+	if err := store.GetInterpreter().AdvanceLedgerClock(store, max(duration, 0), command.ClockAnchor{}); err != nil {
 		t.Fatal(err)
 	}
 	store.Next.Sequence++

@@ -39,13 +39,41 @@ func (p *pipeline) proposeLedgerClock() {
 	elapsed := p.measureLedgerClockAge()
 	// After a failed read, the next interval tries again. Holds that are placed until then count from now, so elapsed is given up.
 	p.ledgerClockAt, p.ledgerClockWrittenAt = p.now, p.now
-	if err := p.interpreter.AdvanceLedgerClock(p.transaction, elapsed); err == nil && p.transaction.Size() > 0 {
+	if err := p.interpreter.AdvanceLedgerClock(p.transaction, elapsed, p.clockAnchors.advance(p.progress.Commit, p.now)); err == nil && p.transaction.Size() > 0 {
+		p.clockAnchors.addWrite(p.last+1, p.now)
 		p.ledgerClockWrittenAt = p.now.Add(-(elapsed % time.Millisecond))
 		p.hasMonotonicHolds.Store(p.interpreter.HasMonotonicHolds())
 		p.proposeInterpretedTransaction()
 	} else if err == nil {
 		p.ledgerClockWrittenAt = time.Time{} // The shard has no account yet.
 	}
+}
+
+// clockWrite is a write of the clock by this overlay, which was built no sooner than at.
+type clockWrite struct {
+	sequence gtid.Sequence
+	at       time.Time
+}
+
+// clockAnchors holds a recent committed write, and the one that will replace it. Either may be zero.
+type clockAnchors struct{ committed, pending clockWrite }
+
+func (a *clockAnchors) addWrite(sequence gtid.Sequence, now time.Time) {
+	if a.pending.sequence == 0 {
+		a.pending = clockWrite{sequence, now}
+	}
+}
+
+// advance returns the anchor of a write at now. Its age allows for two clocks whose rates are each 0.1% off.
+func (a *clockAnchors) advance(commit gtid.Sequence, now time.Time) command.ClockAnchor {
+	if a.pending.sequence != 0 && a.pending.sequence <= commit {
+		a.committed, a.pending = a.pending, clockWrite{}
+	}
+	if a.committed.sequence == 0 {
+		return command.ClockAnchor{}
+	}
+	age := now.Sub(a.committed.at)
+	return command.ClockAnchor{Sequence: a.committed.sequence, MaxAge: (age + age/500).Truncate(time.Millisecond) + time.Millisecond}
 }
 
 // beginSystemTransaction starts a transaction of the interpreter that no request has caused. The open batch must be empty.
@@ -62,17 +90,21 @@ func (p *pipeline) proposeInterpretedTransaction() {
 }
 
 // measureLedgerClockAge returns at most the time since the stored clock was written. If another
-// overlay has written it, as on an earlier primary, that is the time since its frame reached this process.
+// overlay has written it, as on an earlier primary, that follows from when its frame, or its anchor, reached this process.
 func (p *pipeline) measureLedgerClockAge() time.Duration {
 	writtenAt := p.ledgerClockWrittenAt
 	if writtenAt.IsZero() {
-		writer, err := command.ReadLedgerClockWriter(p.transaction)
+		writer, anchor, err := command.ReadLedgerClockWriter(p.transaction)
 		if err != nil || writer.Sequence == 0 {
 			return 0
 		}
 		p.monitor.mutex.Lock()
 		writtenAt = p.monitor.arrivals.findBuildBound(writer)
+		anchoredAt := p.monitor.arrivals.findBuildBound(gtid.GTID{Epoch: writer.Epoch, Sequence: anchor.Sequence})
 		p.monitor.mutex.Unlock()
+		if bound := anchoredAt.Add(anchor.MaxAge); anchor.Sequence != 0 && !anchoredAt.IsZero() && (writtenAt.IsZero() || bound.Before(writtenAt)) {
+			writtenAt = bound
+		}
 	}
 	if writtenAt.IsZero() {
 		return 0

@@ -49,6 +49,7 @@ type pipeline struct {
 	recentWrites recentWrites
 	// ledgerClockAt is when this overlay has last tried to advance the ledger's clock, and ledgerClockWrittenAt the time that the stored one stands for. Both start at zero.
 	ledgerClockAt, ledgerClockWrittenAt time.Time
+	clockAnchors                        clockAnchors
 	// ledgerClockErr is set while an exhausted disk keeps that clock behind. It refuses writes, which would see the old time.
 	ledgerClockErr error
 
@@ -219,6 +220,7 @@ func (p *pipeline) updateOverlay() {
 	settings := p.settings
 	settings.GetOwnership = func() *split.Ownership { return p.progress.Ownership }
 	p.interpreter, p.ledgerClockAt, p.ledgerClockWrittenAt = command.NewInterpreter(settings), time.Time{}, time.Time{}
+	p.clockAnchors = clockAnchors{}
 	p.inheritedSequence.Store(uint64(p.controlFrames.trim(p.last)))
 	p.servingEpoch.Store(uint64(p.epoch))
 }
