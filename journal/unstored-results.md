@@ -23,6 +23,7 @@ Many clients share a stream, and a channel can stay stopped for hours. Only the 
 
 The node blocks only a sender that has announced `CLIENT CAPA numbering`. A gateway or Go client of 0.5.0 would otherwise pay the first option's cost, so it keeps its old behavior until it is upgraded.
 A session's numbers must rise in the order of sending, so the sender returns the numbers of the refused requests before it numbers the others.
+A number that may have been used [cannot be returned](bugs/renumbering-skips-writes-at-failover.md), so the payments before it stay without one.
 
 ## Wrong first guesses
 

@@ -98,3 +98,42 @@ func TestOverloadLastsWhileItsRefusalWaitsForEarlierReply(t *testing.T) {
 		client.expectReplies("TRANSFER {a}deposit {a}1 {a}2 10", "*2 $2 ok")
 	})
 }
+
+// The retry of the first payment is refused, while the last two writes still have the numbers of the lost attempt.
+func TestRefusalAfterFailoverKeepsNumbersInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isSilent, refusesWrites atomic.Bool
+		f := newFixture(t)
+		f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+			switch {
+			case address == "voter1:2" && isSilent.Load():
+				return ""
+			case command[0] == "CASCADE.RESUME":
+				refusesWrites.Store(false)
+			case slices.Contains(command, "{a}refused"):
+				refusesWrites.Store(command[0] != "CASCADE.NUMBERED")
+				return "-CHANNEL the channel is stopped\r\n"
+			case refusesWrites.Load() && command[0] != "CASCADE.DEADLINE":
+				return "-TRYAGAIN\r\n"
+			}
+			return handle(address, command)
+		})
+		f.startGateway(Options{}, routing.Identity{})
+		refused, payer, counter := f.connect(), f.connect(), f.connect()
+		counter.expectReplies("MSET {a}1 10 {a}2 0", "+OK")
+		isSilent.Store(true)
+		for index, client := range []*testClient{refused, payer, counter} {
+			client.send([]string{"TRANSFER {a}refused {a}1 {b}2 1", "TRANSFER {a}p {a}1 {a}2 1", "INCR a;INCR a"}[index])
+			time.Sleep(10 * time.Millisecond)
+		}
+		f.Publish("voter2:1")
+		for client, expected := range map[*testClient]string{refused: "-UNCERTAIN", payer: "*2 $2 ok", counter: ":1"} {
+			if reply := client.readReplies(1); !strings.HasPrefix(reply, expected) {
+				t.Errorf("reply=%q, expected %q", reply, expected)
+			}
+		}
+		if reply := counter.readReplies(1); reply != ":2" {
+			t.Errorf("the second INCR has reply=%q, expected 2", reply)
+		}
+	})
+}

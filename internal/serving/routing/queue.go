@@ -209,6 +209,7 @@ func (q *queue) beginAttempt(primary *link, probeKey string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.attempt = &attempt{link: primary}
+	q.markNumberedPrefixLocked()
 	if probeKey != "" {
 		q.attempt.prerequisite = q.insertInternalLocked("EXISTS", probeKey)
 	}
@@ -294,7 +295,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	for a.measureSilence(now, q.leaseFloor.getLatency()); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
 		request := q.requests[a.sentCount]
 		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration())
-		request.storesRefusal = request.IsWrite && request.IsIdempotent && now.Before(q.storesRefusalsUntil)
+		request.storesRefusal = request.IsWrite && request.IsIdempotent && !request.precedesNumber && now.Before(q.storesRefusalsUntil)
 		switch {
 		case request.isFinished:
 		case request.GetOverloadReply() != nil:

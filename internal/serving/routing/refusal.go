@@ -2,6 +2,7 @@ package routing
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,14 +50,28 @@ func (q *queue) recordRefusalLocked(request *Request, reply []byte) {
 	}
 }
 
-// releaseUnusedNumbersLocked follows an attempt whose requests are all answered. Numbers must
-// rise in the order of the queue, and the next attempt gives some to writes that had none.
+// Numbers must rise in the order of the queue, or the node takes a request for an old one and never executes it.
+
+// releaseUnusedNumbersLocked lets the next attempt number the writes that follow the last number that may have been used.
 func (q *queue) releaseUnusedNumbersLocked() {
-	for _, request := range q.requests {
-		if !request.isFinished && !request.MayHaveExecuted && request.pendingReplyCount == 0 {
-			request.number.release()
-			request.number = requestNumber{}
+	for _, request := range slices.Backward(q.requests) {
+		if request.isFinished || request.number.session == nil {
+			continue
 		}
+		if request.MayHaveExecuted || request.pendingReplyCount > 0 {
+			return
+		}
+		request.number.release()
+		request.number = requestNumber{}
+	}
+}
+
+// markNumberedPrefixLocked sets Request.precedesNumber at the start of an attempt.
+func (q *queue) markNumberedPrefixLocked() {
+	hasLaterNumber := false
+	for _, request := range slices.Backward(q.requests) {
+		request.precedesNumber = hasLaterNumber
+		hasLaterNumber = hasLaterNumber || !request.isFinished && request.number.session != nil
 	}
 }
 

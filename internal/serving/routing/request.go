@@ -64,7 +64,9 @@ type Request struct {
 	isAbandoned, readsClock bool
 	// storesRefusal numbers a write that is sent soon after the refusal of a payment.
 	storesRefusal bool
-	deferral      deferral
+	// precedesNumber is set if a later request of the queue has a number from an earlier attempt. A new one would be higher.
+	precedesNumber bool
+	deferral       deferral
 	// batch is nil unless Batch.Add has set it.
 	batch      *Batch
 	batchIndex int
