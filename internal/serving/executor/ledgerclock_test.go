@@ -190,31 +190,33 @@ func TestExhaustedDiskStopsLedgerClock(t *testing.T) {
 	})
 }
 
-// The primary writes the clock twice more after it is cut off. Its successor gets those frames only when the partition ends.
+// The primary goes on writing the clock after it is cut off. Its successor gets those frames only when the partition ends.
 func TestHoldAgesThroughPartition(t *testing.T) {
 	runWithAccount(t, shard.FormatVersion6, func(f *holdFixture) {
-		f.expectPrefix("HOLD {a}h {a}x 1 TIMEOUT 20000", "[ok")
-		deadline := time.Now().Add(20 * time.Second)
-		time.Sleep(2100 * time.Millisecond)
-		cutAt := time.Now()
-		f.SetBehavior(executortest.Behavior{})
-		time.Sleep(time.Second)
-		f.Depose()
-		time.Sleep(10 * time.Second)
-		f.executor.monitor.mutex.Lock()
-		lateCount := 0
-		for index, recorded := range f.executor.monitor.arrivals.arrivals {
-			if recorded.at.After(cutAt) {
-				f.executor.monitor.arrivals.arrivals[index].at = time.Now()
-				lateCount++
+		f.expectPrefix("HOLD {a}h {a}x 1 TIMEOUT 80000", "[ok")
+		deadline := time.Now().Add(80 * time.Second)
+		for epoch := gtid.Epoch(2); epoch < 7; epoch++ {
+			time.Sleep(2100 * time.Millisecond)
+			cutAt := time.Now()
+			f.SetBehavior(executortest.Behavior{})
+			time.Sleep(time.Second)
+			f.Depose()
+			time.Sleep(10 * time.Second)
+			f.executor.monitor.mutex.Lock()
+			lateCount := 0
+			for index, recorded := range f.executor.monitor.arrivals.arrivals {
+				if recorded.at.After(cutAt) {
+					f.executor.monitor.arrivals.arrivals[index].at = time.Now()
+					lateCount++
+				}
 			}
+			f.executor.monitor.mutex.Unlock()
+			if lateCount < 2 {
+				t.Fatalf("late_count=%d, expected several writes of the clock after the cut", lateCount)
+			}
+			f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+			f.promote(epoch)
 		}
-		f.executor.monitor.mutex.Unlock()
-		if lateCount < 2 {
-			t.Fatalf("late_count=%d, expected two writes of the clock after the cut", lateCount)
-		}
-		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		f.promote(2)
 		f.expectTimeoutAt("{a}h", deadline)
 	})
 }
