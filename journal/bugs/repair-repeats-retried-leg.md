@@ -10,3 +10,4 @@
   A retry of the whole `ATOMIC` beside such a leg also stored `CONFLICT`, which outlived the repair. It now gets `cause=channel` before the repair and `pending` after it.
 - **Test:** `TestRepairSkipsLegsThatRetriesHavePaid`, `TestRestoredGroupPaysALegWhoseRetryIsRefunded` and `TestLegRetrySeeds`, whose seed 12 catches the mutant `restore-repeats-retried-leg`. The seeds retry no leg that would be refunded.
 - **Cost:** A restored group stays pending while the retry of one of its legs is. The repair overrides a retry's decline or refund, as it does a deposed primary's. No format changes.
+- **Still open:** A tester of this fix, which is a model, deleted the retry's record before the repair, or let it expire, and the leg was paid twice. A digest does not say whether it replaced a payment or a decline, so neither paying nor skipping is always right. No fix was tried. The repair names the key, and `TestRepairSkipsRetriedLegWhoseRecordIsDeleted` is an expected failure.
