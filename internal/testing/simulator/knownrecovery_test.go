@@ -7,12 +7,12 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// The test in this file shows a bug of docs/known-issues.md, and is expected to fail.
+// The test in this file shows a known issue of the README, and is expected to fail.
 
 // Other shards have gone on without the discarded writes, so their channels to this one diverge when those return.
 func TestSecondForcedFailoverRestoresNoDiscardedWrite(t *testing.T) {
 	t.Parallel()
-	runFailingScenario(t, "scenario", func(s *scenario) {
+	runFailingScenario(t, "restored-write", func(s *scenario) {
 		s.startController()
 		replicas, voters, oldBranch := removeNodes(s.nodes, s.listVoters()...), s.listVoters(), s.checker.branch
 		s.forceFailoverTo(replicas...)
@@ -22,6 +22,8 @@ func TestSecondForcedFailoverRestoresNoDiscardedWrite(t *testing.T) {
 			n.powerOffIndefinitely()
 		}
 		s.forceFailoverTo(voters[:2]...)
-		s.expect(!s.checker.contains(first), "the second failover restores no write that the first has discarded")
+		if s.checker.contains(first) {
+			s.failf("restored-write", "the second failover restores frame=%s, which the first has discarded", first)
+		}
 	}, useThreeVoters, useDistantZones)
 }

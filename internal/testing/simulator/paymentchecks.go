@@ -228,9 +228,7 @@ func (l *ledger) checkReply(p *payment, r reply) {
 		m, isTrue := l.getMovements(moved), false
 		// Only a repair can block the amount of a payment that has been reported.
 		isBlocked := l.isAffectedByLoss(p) && hasCommitted(m.debits) && l.mayBeBlocked(p, moved, m.debits[0].committedAt, r.answeredAt)
-		if moved.to.holdsText && strings.HasPrefix(r.text, "-ERR value is not an integer") {
-			words[0] = "-WRONGTYPE"
-		}
+		isDeclined := len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds) || isBlocked)
 		switch words[0] {
 		case "ok", "duplicate":
 			hasCreditToken := !p.isAtomic || words[0] == "ok"
@@ -238,12 +236,13 @@ func (l *ledger) checkReply(p *payment, r reply) {
 			isTrue = hasCommitted(m.debits) && l.isCovered(m.debits[0], words[1:2]) && len(m.refunds) == 0 && (isCredited || isBlocked && !l.couldKnowOfBlock(moved, r.sentAt))
 		case "pending":
 			isTrue = hasCommitted(m.debits) && l.isCovered(m.debits[0], words[1:2])
-		case "-INSUFFICIENT", "-WRONGTYPE", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED", "-CURRENCY", "-FROZEN", "-NOHOLD", "-HOLDENDED", "-EXCEEDSHOLD":
-			isTrue = len(m.credits) == 0 && (len(m.debits) == 0 || hasCommitted(m.refunds) || isBlocked) || strings.Contains(r.text, "EXPIRED")
+		case "-INSUFFICIENT", "-NOACCOUNT", "-OVERFLOW", "-EXECABORT", "-ABORTED", "-CURRENCY", "-FROZEN", "-NOHOLD", "-HOLDENDED", "-EXCEEDSHOLD":
+			isTrue = isDeclined || strings.Contains(r.text, "EXPIRED")
 		case "-EXPIRED", "-FAILURE", "-UNCERTAIN":
 			isTrue = true
 		case "-ERR":
-			isTrue = len(m.debits) == 0 && finalErrorPattern.MatchString(r.text)
+			isTrue = len(m.debits) == 0 && finalErrorPattern.MatchString(r.text) ||
+				isDeclined && moved.to.holdsText && strings.HasPrefix(r.text, "-ERR value is not an integer")
 		}
 		if !isTrue {
 			l.failf("reply", "request=%q got reply=%q at time=%s, but %s has %s", p.text, r.text, r.answeredAt, moved, m)

@@ -265,7 +265,7 @@ func (r *replacer) checkReplacements() {
 	findUnreplaced := func() string {
 		for _, n := range r.listMembers() {
 			_, isSpare := r.layout.Replacements[n.id]
-			isKept := r.layout.Unfenced[n.id].Role == shard.RoleVoter // Only an operator gives up the writes that a forced failover has lost.
+			isKept := r.recoveryCount > 0 && r.layout.Unfenced[n.id].Role == shard.RoleVoter // Only an operator gives up the writes that a forced failover has lost.
 			if r.isLost[n.id] && !r.layout.Nodes[n.id].Drained && !isSpare && !isKept && slices.ContainsFunc(r.spares, func(spare *node) bool {
 				_, wasRemoved := r.layout.MinIssueTimes[spare.id]
 				isAvailable := !r.isMember(spare.id) && !wasRemoved && r.isWaiting(spare) || r.layout.Replacements[spare.id].OldID == n.id && !r.layout.Nodes[spare.id].Drained
