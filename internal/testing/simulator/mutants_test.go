@@ -119,7 +119,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 	}
 	switch {
 	case m.isRedundant:
-		const clusterTests = "ClusterSeeds|LossSeeds|LegRetrySeeds|AccountSeeds|ImposedForkSeeds|Split.*Seeds"
+		const clusterTests = "ClusterSeeds|LossSeeds|LegRetrySeeds|LimitSeeds|Account.*Seeds|ImposedForkSeeds|Split.*Seeds"
 		return cmp.Or(
 			runTests(t, binary, directory, "-test.skip=Replays|"+clusterTests, "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)),
 			runTests(t, binary, directory, "-test.run="+clusterTests, fmt.Sprint("-seed-count=", *redundantClusterSeedCount)))
