@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
@@ -45,6 +44,8 @@ type holdHistory struct {
 	// placement is nil unless it was accepted.
 	placement *transaction
 	ends      []transaction
+	// isMonotonic is false if the voters' clocks may have set its deadline, as before format version 6.
+	isMonotonic bool
 }
 
 // accountChecker holds the records of a ledger by key.
@@ -70,7 +71,7 @@ func (l *ledger) checkAccounts() {
 		if records := c.recordsByKey[h.key]; len(records) > 1 {
 			l.failf("hold-once", "hold_key=%s has record_count=%d", h.key, len(records))
 		} else if len(records) == 1 && records[0].value[1] == heldStatus {
-			history.placement = &records[0].transaction
+			history.placement, history.isMonotonic = &records[0].transaction, c.hasMonotonicHolds(records[0].transaction)
 		}
 		for _, r := range c.recordsByKey[holdEndPrefix+h.key] {
 			history.ends = append(history.ends, r.transaction)
@@ -120,14 +121,10 @@ func (l *ledger) awaitsReversal(credit transaction) bool {
 
 func (c *accountChecker) getClockSpread() time.Duration { return c.maxClockOffset - c.minClockOffset }
 
-func (c *accountChecker) hasMonotonicHolds() bool {
-	return c.payers.holders.formatVersion >= shard.FormatVersion6
-}
-
 // isSurelyActive reports whether the timeout of h cannot have passed when t was built. No wrong clock
 // changes that, or before format version 6 no single one among three voters or more.
 func (c *accountChecker) isSurelyActive(h *holdHistory, t transaction) bool {
-	if c.hasMonotonicHolds() {
+	if h.isMonotonic {
 		return t.frame.builtAt < h.sentAt+h.timeout
 	}
 	s, wrongCount, slack := c.shards[t.shardIndex], 0, c.getClockSpread()
@@ -145,7 +142,7 @@ func (c *accountChecker) isSurelyActive(h *holdHistory, t transaction) bool {
 // isSurelyOver reports whether h must count as timed out in t, whose request was first sent at sentAt.
 // Before format version 6, a stop of voters delays holds by its duration.
 func (c *accountChecker) isSurelyOver(h *holdHistory, sentAt time.Duration, t transaction) bool {
-	return c.hasMonotonicHolds() && sentAt > h.placement.frame.builtAt+h.timeout+maxHoldDelay+c.sumPauses(h, t)
+	return h.isMonotonic && sentAt > h.placement.frame.builtAt+h.timeout+maxHoldDelay+c.sumPauses(h, t)
 }
 
 // computeHeldRange returns the least and the most that a's holds reserve after t.

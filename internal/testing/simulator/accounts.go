@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -23,6 +24,8 @@ type holders struct {
 	// receivedAt has the time at which a process has appended each frame that commits the shard's time.
 	receivedAt map[frameReceipt]time.Duration
 	pauses     []holdPause
+	// convertingFrames holds the frames that commit the time at format version 6, by a primary that has read a majority's clocks.
+	convertingFrames map[gtid.Position]bool
 }
 
 const maxRightClockOffset = 5 * time.Millisecond
@@ -56,7 +59,9 @@ func RunAccountUpgrades(seed uint64, trace io.Writer) (Statistics, error) {
 
 func newAccountCluster(seed uint64, trace io.Writer, version shard.FormatVersion) *cluster {
 	c := newCluster(newEnvironment(newRandom(seed), trace))
-	c.payers.holders = &holders{wrongClocks: map[*node]bool{}, formatVersion: version, receivedAt: map[frameReceipt]time.Duration{}}
+	c.payers.holders = &holders{
+		wrongClocks: map[*node]bool{}, formatVersion: version, receivedAt: map[frameReceipt]time.Duration{}, convertingFrames: map[gtid.Position]bool{},
+	}
 	return c
 }
 

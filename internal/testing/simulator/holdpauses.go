@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -45,6 +46,9 @@ func (p *process) recordLedgerClock(f frame.Frame, isNew bool) {
 	if h.receivedAt[frameReceipt{p, f.Position()}] = p.now; !isNew {
 		return
 	}
+	if h.formatVersion < shard.FormatVersion6 && p.progress.FormatVersion >= shard.FormatVersion6 {
+		h.convertingFrames[f.Position()] = !p.shardClock.Now().Earliest.IsZero()
+	}
 	for position := f.Previous(); position.Sequence > 0; position = p.checker.previous[position] {
 		if previous := p.clusterShard.frames[position]; hasLedgerClock(previous.Frame) {
 			receivedAt, isReceived := h.receivedAt[frameReceipt{p, position}]
@@ -57,6 +61,24 @@ func (p *process) recordLedgerClock(f frame.Frame, isNew bool) {
 			return
 		}
 	}
+}
+
+// hasMonotonicHolds reports whether the holds from t on must age by elapsed time alone. After an activation, that takes two
+// converting frames of one epoch, since the first may have been executed just before its conditions held.
+func (c *accountChecker) hasMonotonicHolds(t transaction) bool {
+	holders, counts := c.payers.holders, map[gtid.Epoch]int{}
+	if holders.formatVersion >= shard.FormatVersion6 {
+		return true
+	}
+	for position := t.frame.Previous(); position.Sequence > 0; position = c.shards[t.shardIndex].checker.previous[position] {
+		if holders.convertingFrames[position] {
+			if counts[position.Epoch]++; counts[position.Epoch] == 2 {
+				c.statistics["hold_after_activation"]++
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sumPauses returns the pauses of h from its placement up to t.
