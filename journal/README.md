@@ -153,6 +153,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Review of the simulator since 379ef473](review-of-simulator-since-379ef473.md)
 - [Review of the tests since 379ef473](review-of-tests-since-379ef473.md)
 - [Review of the changes since e13cca2d](review-since-e13cca2d.md)
+- [Review of the tests since 1ed5403f](review-since-1ed5403f.md)
 
 ## Measurements
 

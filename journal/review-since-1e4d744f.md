@@ -24,7 +24,7 @@ benchmark and `.ci/run` of 1e4d744f. It also read the new oracles, most new faul
 | Redundant mutants | Skip the seeds of clusters | Those are new, so no earlier run is lost. No mutant was deleted or marked redundant. |
 | R1 (d0d9677) | A replaced primary's reply is checked against its own write | It followed a failure, but the check was wrong: that reply cannot be told from a delayed one. Another region must hold the write, however young. |
 | `reconcile` (2694656) | A seed ends early if a channel diverges after a false `--confirm-stopped` | The simulator itself must have seen replaced voters answer on that channel. At most a fifth of the seeds may end early. |
-| `TestGroupLossSeeds` (5571752) | Seed 245 may end with a leg that is refunded and credited | **The product is not fixed, and the test passes only by this exemption.** It covers one seed and one symptom, in whose trace the replaced voters of two shards keep running. It is a [known issue](../docs/known-issues.md), and its expected failure fails once the symptom is gone. |
+| `TestGroupLossSeeds` (5571752) | Seed 245 may end with a leg that is refunded and credited | **The product is not fixed, and the test passes only by this exemption.** It covers one seed and one symptom, in whose trace the replaced voters of two shards keep running. It was listed as a known issue, and its expected failure fails once the symptom is gone. |
 | `TestRegionLagSeeds` (5b00e85) | Demands 20 writes for each seed only from 300 seeds on | That is the default count, and the other tests' rule for coverage. R1 is checked in every seed. |
 | `F8-present-sync` (5b00e85) | Names a new unit test, in place of a scenario | The unit test catches it, and the scenario still runs. No scenario is now required to show the rule's effect on a shard. |
 | `.ci/run` (995d633) | The race tests of the gateway run on one thread | The race detector itself crashed with several. Every test still runs under it, and `unit` runs them on many threads. It sees fewer interleavings. The crash was not reproduced for this review. |
