@@ -18,7 +18,7 @@ The survivors see the same whether the lost region has forked or not. They need 
 A split that had only copied may therefore be finished by a failover. That loses nothing: the child takes the frames that it lacks from the source (H8).
 If no copy is reachable and no region is provably empty, the command is refused. `--allow-unshared` overrides that, and says which disks must be emptied.
 
-**What remains.** The recovery cannot see a split of which no survivor has heard. That needs all surviving nodes of the source to have been down since before its start, and all remote nodes of the child to be down at the recovery.
+**What remains.** The recovery cannot see a split of which no survivor has heard. Since [a tester showed that](bugs/abandoned-child-takes-slots.md), the fork waits until all but one of the source's nodes in each other region know the split. A recovery from that one node alone, with all nodes of the child down, still misses it.
 A region in which every copy was erased after the fork, and whose nodes have not read the routes since, looks empty. A fork that release 0.5.0 has already undone stays undone.
 
 ## When the source lets go

@@ -68,6 +68,10 @@ func (l lostFork) forkWithoutSurvivors(payments ...string) (lostVoters []string)
 	childNodes := l.waitForStatus(func(status adminapi.Status) bool {
 		return len(status.Splits) == 1 && status.Splits[0].CurrentCount == len(status.Splits[0].Nodes)-1
 	}).Splits[0].Nodes
+	wakeup.PollUntil(l.ctx, func() bool { // The leading controller must have seen the survivors' copies too.
+		output, _ := l.tryRun("operations --json")
+		return strings.Contains(output, fmt.Sprintf("%d of %d nodes have caught up", len(childNodes)-1, len(childNodes)))
+	})
 	isSurvivor := func(id string) bool { return strings.HasPrefix(id, "east-") }
 	lostVoters = slices.Concat(l.listNodes(0, "home"), slices.DeleteFunc(slices.Clone(childNodes), isSurvivor))
 	l.check(l.Partition(append(l.listNodes(0, "east"), "east-a-spare1-1", "east-b-spare1-1"), []string{"home"}))

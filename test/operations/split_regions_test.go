@@ -11,7 +11,6 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/devtools/devcluster"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -20,11 +19,7 @@ func TestRegionFailoverImposesForkThatOnlyLostNodesKnow(t *testing.T) {
 	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
 	h.writeKey(highKey)
 	h.run("verify")
-	h.check(h.Partition([]string{"east-b-spare2-1"}, []string{devcluster.TargetNodes}))
-	h.run("split-shard 0 --slots 8192-16383 --no-wait --id split")
-	h.waitForStatus(func(status adminapi.Status) bool {
-		return len(status.Splits) == 1 && status.Splits[0].CurrentCount == len(status.Splits[0].Nodes)-1
-	})
+	h.startHeldSplit()
 	h.check(h.Partition([]string{"home"}, []string{"east", "west"}))
 	h.run("operations wait split")
 	h.waitForStatus(func(status adminapi.Status) bool {
@@ -110,7 +105,7 @@ func TestRegionFailoverCancelsSplitOnlyOnceRegionProvesEmpty(t *testing.T) {
 	}, "may have taken slots from it")
 	h.expectRefusal(failover, "may have taken slots from it")
 	h.check(h.StartProcesses(emptyIDs[0]))
-	h.waitForNode(emptyIDs[0], "has booted", func(status nodeapi.NodeStatus) bool { return status.State != shard.StateStarting })
+	h.waitForNode(emptyIDs[0], "has opened its log", func(status nodeapi.NodeStatus) bool { return status.Detail != nodeapi.OpeningDetail })
 	h.run(failover, "cancel the unfinished split")
 	h.expectSlots("0-16383")
 	h.expectKey(highKey)

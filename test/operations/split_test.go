@@ -209,6 +209,14 @@ func TestChildShardMovesAndFailsOverToAnotherRegion(t *testing.T) {
 	h.expectKey(highKey)
 }
 
+// startHeldSplit returns once the leading controller waits only for one reader of standby_regions.yaml, which reaches no other node until Heal.
+func (h *harness) startHeldSplit() {
+	h.Helper()
+	h.check(h.Partition([]string{"east-b-spare2-1"}, []string{devcluster.TargetNodes}))
+	h.run("split-shard 0 --slots 8192-16383 --no-wait --id split")
+	h.waitForTexts(func() (string, error) { return h.try("operations --json") }, "7 of 8 nodes have caught up")
+}
+
 // The source's distant nodes lack the fork, and the child's have it.
 func TestRegionFailoverKeepsForkThatSourceHasLost(t *testing.T) {
 	h := startWithSpares(t, "standby_regions.yaml", 2, 1)
@@ -220,8 +228,10 @@ func TestRegionFailoverKeepsForkThatSourceHasLost(t *testing.T) {
 			distantIDs = append(distantIDs, node.ID)
 		}
 	}
+	h.startHeldSplit()
 	h.check(h.Kill(distantIDs...))
-	h.run("split-shard 0 --slots 8192-16383")
+	h.check(h.Heal())
+	h.run("operations wait split")
 	h.writeKey(highKey)
 	h.run("verify 1")
 	h.check(h.PowerLoss("home"))

@@ -109,11 +109,12 @@ func (c *controller) observeSplit(ctx context.Context, childID int) (view planne
 	if err != nil {
 		return view, operation, err
 	}
+	view.Source = c.observer.recall(fleet{state.Source: source})[0]
 	observed := c.observer.observeEach(ctx, fleet{state.Source: source, childID: child}, func(node topology.NodeSpec) time.Duration {
 		switch {
 		case node.Shard == childID && state.Phase == topology.SplitForked:
 			return 0
-		case node.Shard == childID || node.ID == source.Record.Primary:
+		case node.Shard == childID || node.ID == source.Record.Primary || state.AwaitsFork() && !view.HasReportedSplit(node.ID):
 			return copyHealthAge
 		}
 		return monitoredHealthAge

@@ -57,7 +57,7 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 			step.State = adminapi.StateSucceeded
 			return nil
 		case view.LacksSlots(shard.ID, request):
-			return planWithdrawal(request, step, shard)
+			return planWithdrawal(request, step, view.HasCurrentSplit(shard.ID))
 		}
 		step.Forks, step.SharedFrames = view.ListForksOf(shard.ID), frames[shard.ID]
 		step.SharedFrames.KeepsSource = step.SharedFrames.KeepsSource || view.IsAttached(shard.ID) // frames lacks a shard whose record is only rebuilt.
@@ -72,11 +72,11 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 }
 
 // planWithdrawal plans the recovery of a child without slots. Only a request for all shards has seen every log that could show a fork.
-func planWithdrawal(request adminapi.Request, step *adminapi.Step, child planner.Shard) error {
+func planWithdrawal(request adminapi.Request, step *adminapi.Step, hasCurrentSplit bool) error {
 	switch {
 	case request.Shard != nil:
 		return errors.New("the shard has no slots, since no log shows that its split has forked; recover its source, or all shards")
-	case child.IsStoreCurrent() && (!child.Layout.HasSlots() || child.Layout.Split.IsCanceled()):
+	case hasCurrentSplit:
 		step.State = adminapi.StateSucceeded // Its split goes on, or ends with its source's recovery.
 	default:
 		step.WithdrawsChild, step.Changes = true, []string{"cancel the unfinished split that was creating this shard, and free its spare nodes"}

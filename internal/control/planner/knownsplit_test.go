@@ -12,14 +12,15 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
-// The source's survivors were down from before the split, and all nodes of the child are down now. The store is lost.
+// The source's only survivor was down from before the split, and all nodes of the child are down now. The store is lost.
 func TestRecoveryNoticesSplitOfWhichNoSurvivorHasHeard(t *testing.T) {
+	const survivorID = "east-relay1"
 	view := newReadySplit(t).withPhase(topology.SplitForking)
-	view.Source = loseRegions(view.Source, "east", "west")
+	view.Source = changeHealth(setCondition(view.Source, Down, survivorID), survivorID, func(health *Health) { health.Status.RoutedSplits = nil })
 	if !view.Advance().IsFork {
-		t.Fatal("the split does not fork without the source's remote nodes; make this a regression test")
+		t.Fatal("the split does not fork without that node; make this a regression test")
 	}
-	source := loseRegions(newShard(0), "home")
+	source := setCondition(loseRegions(view.Source, "home", "east", "west"), Stable, survivorID)
 	source.Record = shard.Record{}
 	forks := NewForkView([]Shard{source}, 1).ImposeLostSplits()
 	_, err := forks.DescribeSplitsOf(source, adminapi.Request{ConfirmStopped: []string{"home", "east", "west"}})

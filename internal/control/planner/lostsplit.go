@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
@@ -80,7 +79,24 @@ func (v ForkView) mayHaveForked(lost lostSplit) bool {
 		return false
 	}
 	missing, restarted := source.RestoreFenceEvidence("").listUnprovenVoters()
-	return lost.HasForked || len(missing)+len(restarted) > 0 && !source.hasEndedSplit(lost) && !v.findShard(lost.Child).hasEmptyRegion(lost)
+	return lost.HasForked || len(missing)+len(restarted) > 0 && !source.hasEndedSplit(lost) &&
+		(!v.findShard(lost.Child).hasEmptyRegion(lost) || source.countSilentRegions() > 1)
+}
+
+// countSilentRegions counts the regions without a reachable node. One of two may have failed over from the other,
+// and have imposed a fork, for which its own copy was enough.
+func (s Shard) countSilentRegions() int {
+	return len(slices.DeleteFunc(s.listMemberRegions(), func(region string) bool {
+		return len(s.selectInRegion(region, func(node topology.NodeSpec) bool { return s.Health[node.ID].Reachable })) > 0
+	}))
+}
+
+// HasCurrentSplit reports whether the store has the present state of the split that creates childID, a shard without slots.
+// Its waiting spare nodes cannot show that the store is an old copy, but its source's nodes can.
+func (v ForkView) HasCurrentSplit(childID int) bool {
+	child := v.findShard(childID)
+	state := child.Layout.Split
+	return child.IsStoreCurrent() && (state.IsCanceled() || !child.Layout.HasSlots() && v.findShard(state.Source).IsStoreCurrent())
 }
 
 // hasEndedSplit reports whether a log of the source without the fork of lost has a committed abort of it, or a later generation (H4).
@@ -97,8 +113,7 @@ func (s Shard) hasEndedSplit(lost lostSplit) bool {
 func (s Shard) hasEmptyRegion(lost lostSplit) bool {
 	mayHaveCopy := func(id string) bool {
 		health := s.Health[id]
-		status := health.Status
-		return !health.Reachable || status.State == shard.StateStarting || status.IsLogUnopened || status.History.Last().Sequence > 0
+		return !health.Reachable || health.checkLogKnown(id) != nil || health.Status.History.Last().Sequence > 0
 	}
 	for _, ids := range lost.NodeIDs {
 		if !slices.ContainsFunc(ids, mayHaveCopy) {

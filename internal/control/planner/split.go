@@ -143,6 +143,9 @@ func (s Shard) isCopied(node topology.NodeSpec) bool {
 // describePendingCopy says why the split should not fork yet. It waits for every node that runs, so that each region can
 // read the moved slots at once. It does without those that are down, if the others survive one more failure, and each region has a copy.
 func (v SplitView) describePendingCopy() string {
+	if err := v.checkRegionsInformed(); err != nil {
+		return "waiting to fork: " + err.Error()
+	}
 	child := v.Child
 	isLost := func(node topology.NodeSpec) bool {
 		health := child.Health[node.ID]

@@ -60,7 +60,13 @@ func newReadySplit(t *testing.T) SplitView {
 			health.Status.ID, health.Status.Parent, health.Status.Durable.Election = id, "v1", &shard.ElectionState{Origin: origin}
 		})
 	}
-	return SplitView{Source: fleet.Shards[0], Child: child}
+	source := fleet.Shards[0]
+	for id := range source.Health {
+		source = changeHealth(source, id, func(health *Health) {
+			health.Status.RoutedSplits = []topology.RoutedSplit{{Split: child.Layout.Split.Split}}
+		})
+	}
+	return SplitView{Source: source, Child: child}
 }
 
 func (v SplitView) withPhase(phase topology.SplitPhase) SplitView {

@@ -49,6 +49,24 @@ func (v SplitView) checkRegionsCopied() error {
 	return nil
 }
 
+// HasReportedSplit reports whether the last status of the source's node id, which may be down now, had the split in its routes.
+func (v SplitView) HasReportedSplit(id string) bool {
+	return slices.ContainsFunc(v.Source.Health[id].Status.RoutedSplits, func(routed topology.RoutedSplit) bool { return routed.ID == v.Child.Layout.Split.ID })
+}
+
+// checkRegionsInformed refuses the fork while a region could fail over with nodes of the source that have never heard of the split.
+func (v SplitView) checkRegionsInformed() error {
+	source := v.Source
+	for _, region := range source.listMemberRegions() {
+		uninformed := source.selectInRegion(region, func(node topology.NodeSpec) bool { return !v.HasReportedSplit(node.ID) })
+		memberCount := len(source.selectInRegion(region, func(topology.NodeSpec) bool { return true }))
+		if region != source.getPrimary().Region && len(uninformed) >= min(recoverableNodeCount, memberCount) {
+			return fmt.Errorf("nodes=%v of shard=%d have not learned of the split; if this lasts, start, upgrade or remove them", listIDs(uninformed), source.ID)
+		}
+	}
+	return nil
+}
+
 // checkRegionsDetachable refuses while a region could recover the moved slots from the source's nodes, and not from the child's.
 // A node of the source that is down may still have its copy, unless a forced failover has replaced it.
 func (v SplitView) checkRegionsDetachable() error {

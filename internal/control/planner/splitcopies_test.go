@@ -44,6 +44,9 @@ func TestForkNeedsCopyInEachRegion(t *testing.T) {
 			view.Child = changeRegion(view.Child, "east", func(health *Health) { health.Status.CurrentAt = time.Time{} })
 			cutOff(view, "east")
 		}, "region=east"},
+		"the source's nodes have been down since before the split": {func(view *SplitView) {
+			view.Source = changeRegion(loseRegions(view.Source, "east"), "east", func(health *Health) { health.Status.RoutedSplits = nil })
+		}, "have not learned of the split"},
 		"max_region_lag without another region": {func(view *SplitView) {
 			view.Source.Layout.MaxRegionLag, view.Child.Layout.MaxRegionLag = time.Second, time.Second
 			cutOff(view, "east", "west")
@@ -97,6 +100,14 @@ func TestRecoveryWithoutStoreUndoesNoFork(t *testing.T) {
 			emptyEast(view)
 			view.Child = setCondition(view.Child, Down, listRegionIDs(view.Child, "east")[0])
 		}, refused},
+		"its empty nodes have never read the store": {func(view *SplitView) {
+			emptyEast(view)
+			view.Child = changeRegion(view.Child, "east", func(health *Health) { health.Status.State = shard.StateStarting })
+		}, canceled},
+		"a second lost region may have imposed the fork": {func(view *SplitView) {
+			emptyEast(view)
+			view.Source = loseRegions(view.Source, "west")
+		}, refused},
 		"the routes show the fork": {func(view *SplitView) {
 			emptyEast(view)
 			changeSurvivors(view, func(health *Health) { health.Status.RoutedSplits[0].HasForked = true })
@@ -111,6 +122,7 @@ func TestRecoveryWithoutStoreUndoesNoFork(t *testing.T) {
 		view := newReadySplit(t)
 		routes := topology.NewRoutes(1)
 		*routes.AddShard(1) = topology.ShardRoute{Nodes: view.Child.Layout.ListNodes(), Source: view.Child.Layout.Source}
+		view.Source = changeRegion(view.Source, "west", func(health *Health) { health.Status.RoutedSplits = nil })
 		changeSurvivors(&view, func(health *Health) {
 			health.Status.SplitChildren, health.Status.RoutedSplits = []int{1}, routes.ListSplits(0)
 		})
@@ -132,6 +144,15 @@ func TestRecoveryWithoutStoreUndoesNoFork(t *testing.T) {
 		request.AllowUnshared = true
 		if lines, err := forks.DescribeSplitsOf(view.Source, request); err != nil || actual == refused && !strings.Contains(strings.Join(lines, ""), "empty the data directories") {
 			t.Errorf("case=%q: --allow-unshared gives lines=%q and error=%v", name, lines, err)
+		}
+	}
+}
+
+func TestSplitOfOutdatedSourceIsNotCurrent(t *testing.T) {
+	view := newReadySplit(t)
+	for _, isRestored := range []bool{false, true} {
+		if view.Source.Restored = isRestored; NewForkView([]Shard{view.Source, view.Child}, 1).HasCurrentSplit(1) == isRestored {
+			t.Errorf("is_restored=%t: the split counts as current: %[1]t", isRestored)
 		}
 	}
 }

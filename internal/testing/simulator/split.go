@@ -232,7 +232,9 @@ func (c *cluster) startSplit(source *simulation) *splitter {
 func (sp *splitter) getState() *topology.SplitState { return sp.child.controller.layout.Split }
 
 func (sp *splitter) observe() planner.SplitView {
-	return planner.SplitView{Source: sp.source.observeOwnShard(), Child: sp.child.observeOwnShard(), EndReason: sp.endReason}
+	view := planner.SplitView{Source: sp.source.observeOwnShard(), Child: sp.child.observeOwnShard(), EndReason: sp.endReason}
+	sp.addRoutedSplit(view.Source)
+	return view
 }
 
 func (sp *splitter) runStep() {

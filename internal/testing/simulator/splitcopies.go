@@ -17,10 +17,12 @@ type copyOracle struct {
 	hasCopied, hasOwnFrame map[string]bool
 	// hasRoutedFork is true for a node that has reached the store since that has the fork.
 	hasRoutedFork map[*node]bool
+	// hasRoutedSplit is true for a node of the source that has reached the store since the split's start.
+	hasRoutedSplit map[string]bool
 }
 
 func newCopyOracle() copyOracle {
-	return copyOracle{map[string]bool{}, map[string]bool{}, map[*node]bool{}}
+	return copyOracle{map[string]bool{}, map[string]bool{}, map[*node]bool{}, map[string]bool{}}
 }
 
 // observeCopy follows each progress of p, a process of the child.
@@ -53,6 +55,16 @@ func (sp *splitter) buildRoutes() *topology.Routes {
 	routes, layout := &topology.Routes{Slots: sp.initialSlots}, sp.child.controller.layout
 	*routes.AddShard(sp.request.Child) = topology.ShardRoute{Epoch: sp.child.store.record.PrimaryEpoch, Nodes: layout.ListNodes(), Source: layout.Source}
 	return routes
+}
+
+// addRoutedSplit completes the last reports of the source's nodes.
+func (sp *splitter) addRoutedSplit(source planner.Shard) {
+	for id, health := range source.Health {
+		if health.Reachable || sp.copies.hasRoutedSplit[id] {
+			health.Status.RoutedSplits = []topology.RoutedSplit{{Split: sp.request}}
+			source.Health[id], sp.copies.hasRoutedSplit[id] = health, true
+		}
+	}
 }
 
 // checkLossOfStore plans, and does not run, the recovery that would follow if the home region and the store were lost now.
