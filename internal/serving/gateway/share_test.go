@@ -83,6 +83,10 @@ func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
 		if refusedCount.Load() == 0 || paidCount.Load() < 4000 {
 			t.Errorf("paid_count=%d and refused_count=%d, expected at least 4000 and 1", paidCount.Load(), refusedCount.Load())
 		}
+		// The node may still be working through requests that the gateway has withdrawn. None of them may pay.
+		time.Sleep(10 * time.Second)
+		balance := fmt.Sprint(paidCount.Load())
+		f.connect().expectReplies("GET {a}to", fmt.Sprintf("$%d %s", len(balance), balance))
 	})
 }
 

@@ -93,10 +93,15 @@ func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
 }
 
-// The seed has three voters, of which one is 35 ms away, fsyncs of 10 ms, and no fault. The primary asks for a failover once.
+// The configuration has three voters, of which one is 35 ms away, and fsyncs of 10 ms. The primary asks for a failover in about one timing of
+// 1,000, without a fault. The test searches for one, since any change of the simulator's random draws moves it.
 func TestPrimaryWithOneNearbyVoterKeepsItsRoleWithoutFault(t *testing.T) {
 	t.Parallel()
-	_, err := Run(3500016232, getTrace())
+	config, err := drawConfig(newRandom(3500016232)), error(nil)
+	for seed := uint64(531); seed < 20_000 && err == nil; seed++ {
+		s := newSimulation(config, newRandom(seed), nil)
+		err = s.run(s.checkReparenting)
+	}
 	violation, isViolation := errors.AsType[*ViolationError](err)
 	knownissuetest.ExpectFailure(t, isViolation && strings.Contains(violation.Error(), "re-parenting took the shard from epoch"), "%v", err)
 }

@@ -254,7 +254,7 @@ func (i *importer) sendAccounts(ctx context.Context) error {
 // stopAtRefusedAccounts returns the error of a run that sends no payment. It first unblocks the accounts whose history is complete.
 func (i *importer) stopAtRefusedAccounts(ctx context.Context) error {
 	refusedCount, isComplete := i.report.RefusedRowCount, func(listed *account) bool { return listed.status == command.ImportReblocked }
-	result := fmt.Errorf("the cluster has refused account_count=%d, so this run has imported no payment; correct those rows, or leave them and their payments out with --skip-invalid", refusedCount)
+	result := fmt.Errorf("the cluster has refused account_count=%d, so no payment was imported by this run; correct those rows, or leave them and their payments out with --skip-invalid", refusedCount)
 	if i.report.NewRowCount == 0 && slices.ContainsFunc(i.accounts, func(listed *account) bool { return listed.status == command.ImportUnblocking }) {
 		isComplete = isAccepted
 		result = fmt.Errorf("an earlier run had stored and checked its payments, and this one has unblocked its remaining accounts. It has not compared the files again, "+
