@@ -52,15 +52,16 @@ func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
-			if command[0] == "TRANSFER" {
-				time.Sleep(time.Millisecond) // A third of the offered rate.
+			reply := handle(address, command)
+			if command[0] == "TRANSFER" && !strings.HasPrefix(reply, "-") {
+				time.Sleep(time.Millisecond) // A third of the offered rate. As on a node, a refusal takes no such time.
 			}
-			return handle(address, command)
+			return reply
 		})
 		f.startGateway(Options{}, routing.Identity{})
 		f.connect().expectReplies("MSET {a}from 1000000 {a}to 0", "+OK")
 		var clients sync.WaitGroup
-		var paidCount, refusedCount atomic.Int64
+		var paidCount, unknownCount, refusedCount atomic.Int64
 		for index := range clientCount {
 			client := f.connect()
 			clients.Go(func() {
@@ -75,7 +76,8 @@ func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
 			})
 			clients.Go(func() {
 				replies := client.readReplies(roundCount * roundLength)
-				paidCount.Add(int64(strings.Count(replies, " ok ")))
+				paidCount.Add(int64(strings.Count(replies, " ok ") + strings.Count(replies, " duplicate ")))
+				unknownCount.Add(int64(strings.Count(replies, "-UNCERTAIN the request may have been executed")))
 				refusedCount.Add(int64(strings.Count(replies, "-UNCERTAIN cause=overload this attempt did nothing: the gateway or the shard behind it is too slow")))
 			})
 		}
@@ -83,10 +85,13 @@ func TestBacklogOfSharedUpstreamIsRefused(t *testing.T) {
 		if refusedCount.Load() == 0 || paidCount.Load() < 4000 {
 			t.Errorf("paid_count=%d and refused_count=%d, expected at least 4000 and 1", paidCount.Load(), refusedCount.Load())
 		}
-		// The node may still be working through requests that the gateway has withdrawn. None of them may pay.
+		// The node may still be working through requests that the gateway has withdrawn. No refused one may pay.
 		time.Sleep(10 * time.Second)
-		balance := fmt.Sprint(paidCount.Load())
-		f.connect().expectReplies("GET {a}to", fmt.Sprintf("$%d %s", len(balance), balance))
+		var size, balance int64
+		reply := f.connect().send("GET {a}to").readReplies(1)
+		if _, err := fmt.Sscanf(reply, "$%d %d", &size, &balance); err != nil || balance < paidCount.Load() || balance > paidCount.Load()+unknownCount.Load() {
+			t.Errorf("balance=%q, expected paid_count=%d and at most unknown_count=%d more", reply, paidCount.Load(), unknownCount.Load())
+		}
 	})
 }
 
