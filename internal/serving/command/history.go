@@ -134,14 +134,18 @@ func runHistory(e *execution, call *Call) error {
 
 // prepareHistoryLine returns refusal, which may be nil, or refuses a payment that is older than payment_retention. Without timed
 // keys no horizon refuses the retry of an expired one, so it stores the digest that the payment's record would have left.
+// Only the payer's side can store it, so the payee's side, which is checked at another time, never refuses a payment for its age.
 func (e *execution) prepareHistoryLine(recordKey []byte, timeMs int64, refusal error) error {
 	retention := e.primary.PaymentRetention
 	if refusal == nil && !e.primary.RequiresTimedKeys && retention > 0 && timeMs < e.transaction.Clock().Latest.Add(-retention).UnixMilli() {
 		refusal = newReplyError("EXPIRED time_ms=%d is older than payment_retention=%v", timeMs, retention)
 	}
-	if refusal == nil {
+	needsDigest := refusal != nil && errorcode.Parse(refusal.Error()) == errorcode.Expired && !e.primary.RequiresTimedKeys
+	if refusal == nil || needsDigest && IsReservedKey(recordKey) {
 		e.reply.WriteSimpleString("ok")
-	} else if errorcode.Parse(refusal.Error()) == errorcode.Expired && !e.primary.RequiresTimedKeys && !IsReservedKey(recordKey) {
+		return nil
+	}
+	if needsDigest {
 		e.markModified(recordKey)
 		e.transaction.ExpireRecord(recordKey)
 	}

@@ -53,6 +53,17 @@ func TestPaymentBeyondRetentionIsRefusedAndCannotPayAgain(t *testing.T) {
 	expectReply(t, connection, "TRANSFER {a}old {a}ann {a}bob 5 MEMO m", "-EXPIRED...")
 }
 
+// The payer's side was checked earlier and has stored no digest, so a refusal here would let the retry pay.
+func TestPayeeRefusesNoPaymentForItsAge(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Configure(command.Settings{PaymentRetention: time.Hour})
+	expectReply(t, connection, "CASCADE.IMPORT {a}bob EUR KEEP KEEP 50 BLOCK", "*2 ok :0")
+	const request = "CASCADE.HISTORY {a}bob {a}old {a}ann {a}bob 5 1799996399999 50 m PREPARE"
+	expectReply(t, connection, request, "+ok")
+	connection.Store.TimeHorizon = 1799996400000
+	expectReply(t, connection, request, "+ok")
+}
+
 func TestTransactionOfBlockedAccountStoresNoFailure(t *testing.T) {
 	connection := newConnection()
 	expectReply(t, connection, "CASCADE.IMPORT {a}ann EUR KEEP KEEP 50 BLOCK", "*2 ok :0")
