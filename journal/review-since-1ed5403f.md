@@ -1,8 +1,8 @@
 # Review of the tests since 1ed5403f
 
 **Problem.** The fixes for release 0.6.0 changed tests and oracles together with the product, and so could pass by relaxing them.
-The reviewer, a model that wrote none of them, read every change to an existing test, oracle, mutant, simulated workload and `.ci/run`, and the new tests, from 1ed5403f through 8c5ef85f.
-It read the product only where a verdict needed that, and ran no test on processes. It found no change that hid a loss or a wrong answer, and no bug of the product.
+The reviewer, a model that wrote none of them, read every change to an existing test, oracle, mutant, simulated workload and `.ci/run`, and the new tests, from 1ed5403f through 36abfea8.
+It read the product only where a verdict needed that, and ran no test on processes. It found no change that hid a loss or a wrong answer.
 
 ## Changed
 
@@ -40,6 +40,11 @@ With these, 100 seeds each of `TestAccountUpgradeSeeds`, `TestLimitSeeds`, `Test
 | Release 0.5.0 may delete its ballast files in a directory that it refuses | That binary cannot change. Every other file must be the same, and the other releases have no exemption. |
 | The import refuses every row labelled `Total`, accepts two-digit years with `--date-order`, and keeps nanoseconds | Each is the fix of a bug of the import. Its check for formulas is stricter, and applies only to CSV. |
 | The tests of `cause=clock` run at format version 5 | Version 6 needs no other voter's clock, which a new test asserts. |
+| The slow node of `TestBacklogOfSharedUpstreamIsRefused` spends no time on a refusal, and `duplicate` counts as paid | The test was wrong: it could end while its node still worked, and failed so in run 16 at 1ed5403f too. Each key is sent once, the bounds are the same, and a new check compares the balance with the replies. 60 runs of 60 passed. |
+| The expected failure of a primary with one nearby voter searches up to 20,000 timings, and the mutant `C2-promise-not-raised` names a test of 100 | Each relied on one seed, which a new random draw had moved. The symptom and the mutation are the same, and any other violation still fails. |
+| `TestRegionFailoverKeepsForkThatSourceHasLost` stops the distant nodes during the split instead of before it | A split no longer forks while a region has never heard of it, which a test of the planner asserts. The nodes still lack the fork. |
+| Three tests of splits wait for the leading controller's view, or for an opened log | These are preconditions, and their assertions are the same. |
+| The simulator counts a reachable node of the source as knowing the split | It does not simulate the delay of routes. The mutant `H9-uninformed-region` names a test of the planner. |
 
 `waitForFork` has lost an exemption, and `.ci/run` only gained: a release to upgrade from, seeds, and no cached results.
 
@@ -50,3 +55,9 @@ None of these was seen to fail, or was run here.
 - `TestClientsThatWaitForLongPipelinesAreNotRefused` is an expected failure that needs an overload. It fails on a machine that reaches none.
 - `TestRestoreRefusesChannelToOmittedShard` sleeps for 1 s to outlast a heartbeat.
 - `TestExportWaitsOutRateLimit` passes without meeting the limit on a machine that reads fewer than 2,000 keys a second.
+
+## A remainder in the import
+
+Since 36abfea8 the payee's side accepts the preparation of a line before its time horizon, and still refuses the line itself.
+If an earlier `payment_ids=uuidv7` has left the two shards with different horizons, a payment between them can be in the payer's statement only.
+No money moves, and the payer's record stops a retry. This rests on reading, and has no test.
