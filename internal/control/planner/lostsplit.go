@@ -80,14 +80,14 @@ func (v ForkView) mayHaveForked(lost lostSplit) bool {
 	}
 	missing, restarted := source.RestoreFenceEvidence("").listUnprovenVoters()
 	return lost.HasForked || len(missing)+len(restarted) > 0 && !source.hasEndedSplit(lost) &&
-		(!v.findShard(lost.Child).hasEmptyRegion(lost) || source.countSilentRegions() > 1)
+		(!v.findShard(lost.Child).hasEmptyRegion(lost) || source.countRegionsWithUnreachableNode() > 1)
 }
 
-// countSilentRegions counts the regions without a reachable node. One of two may have failed over from the other,
-// and have imposed a fork, for which its own copy was enough.
-func (s Shard) countSilentRegions() int {
+// countRegionsWithUnreachableNode counts the regions that may have acted unseen. One of two may have failed over from the other,
+// and have imposed a fork, for which its own copy was enough. A reachable node proves nothing about that, since it may have been down.
+func (s Shard) countRegionsWithUnreachableNode() int {
 	return len(slices.DeleteFunc(s.listMemberRegions(), func(region string) bool {
-		return len(s.selectInRegion(region, func(node topology.NodeSpec) bool { return s.Health[node.ID].Reachable })) > 0
+		return len(s.selectInRegion(region, func(node topology.NodeSpec) bool { return !s.Health[node.ID].Reachable })) == 0
 	}))
 }
 

@@ -108,6 +108,13 @@ func TestRecoveryWithoutStoreUndoesNoFork(t *testing.T) {
 			emptyEast(view)
 			view.Source = loseRegions(view.Source, "west")
 		}, refused},
+		"one node of the second lost region has returned": {func(view *SplitView) {
+			emptyEast(view)
+			returned := listRegionIDs(view.Source, "west")[0]
+			health := view.Source.Health[returned]
+			view.Source = loseRegions(view.Source, "west")
+			view.Source.Health[returned] = health
+		}, refused},
 		"the routes show the fork": {func(view *SplitView) {
 			emptyEast(view)
 			changeSurvivors(view, func(health *Health) { health.Status.RoutedSplits[0].HasForked = true })
