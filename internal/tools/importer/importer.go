@@ -167,10 +167,12 @@ func (i *importer) sendFiles(ctx context.Context) (err error) {
 	}
 	for _, runStage := range stages {
 		i.doneCount = 0
-		if err := runStage(ctx); err != nil && i.PaymentsPath != "" && i.report.NewRowCount > 0 {
-			return fmt.Errorf("%w\nthe new accounts take no payment until a run of this import ends", err)
-		} else if err != nil {
-			return err
+		err := runStage(ctx)
+		if err != nil && i.PaymentsPath != "" && i.report.NewRowCount > 0 {
+			err = fmt.Errorf("%w\nthe new accounts take no payment until a run of this import ends", err)
+		}
+		if err != nil {
+			return errors.Join(err, i.finishEarlierUnblocking(ctx))
 		}
 	}
 	if i.report.RefusedRowCount > 0 {
@@ -252,15 +254,23 @@ func (i *importer) sendAccounts(ctx context.Context) error {
 }
 
 // stopAtRefusedAccounts returns the error of a run that sends no payment. It first unblocks the accounts whose history is complete.
+// Only an account's own status proves that: another one may have been left by another run, or by an import of other files.
 func (i *importer) stopAtRefusedAccounts(ctx context.Context) error {
-	refusedCount, isComplete := i.report.RefusedRowCount, func(listed *account) bool { return listed.status == command.ImportReblocked }
-	result := fmt.Errorf("the cluster has refused account_count=%d, so no payment was imported by this run; correct those rows, or leave them and their payments out with --skip-invalid", refusedCount)
-	if i.report.NewRowCount == 0 && slices.ContainsFunc(i.accounts, func(listed *account) bool { return listed.status == command.ImportUnblocking }) {
-		isComplete = isAccepted
-		result = fmt.Errorf("an earlier run had stored and checked its payments, and this one has unblocked its remaining accounts. It has not compared the files again, "+
-			"because account_count=%d are refused, as is one that has had a payment since", refusedCount)
+	result := fmt.Errorf("the cluster has refused account_count=%d, so no payment was imported by this run; correct those rows, or leave them and their payments out with --skip-invalid", i.report.RefusedRowCount)
+	if slices.ContainsFunc(i.accounts, wasUnblocking) {
+		result = fmt.Errorf("%w\nthis run has unblocked the accounts that an earlier one was unblocking. An account that has had a payment since is among the refused", result)
 	}
-	return cmp.Or(i.unblockSelected(ctx, isComplete), result)
+	return cmp.Or(i.unblockSelected(ctx, func(listed *account) bool { return wasUnblocking(listed) || listed.status == command.ImportReblocked }), result)
+}
+
+func wasUnblocking(listed *account) bool { return listed.status == command.ImportUnblocking }
+
+// finishEarlierUnblocking follows a failed stage. Without AmendsHistory, this run has added no line to such accounts.
+func (i *importer) finishEarlierUnblocking(ctx context.Context) error {
+	if !i.SkipsInvalid || i.AmendsHistory || ctx.Err() != nil || !slices.ContainsFunc(i.accounts, wasUnblocking) {
+		return nil
+	}
+	return i.unblockSelected(ctx, wasUnblocking)
 }
 
 func isAccepted(listed *account) bool { return !listed.isRejected }
