@@ -114,6 +114,7 @@ func (s *server) checkSpace() error {
 func (s *server) wakeGoroutines() {
 	s.clusterShard.cluster.recordClockOffset(s.node)
 	if s.engine.AppliedSequence() != s.storage.getApplied() {
+		synctest.Wait() // The executor prefetches a large value on another goroutine, which reads s.engine.
 		s.engine = engine{s.findDatabase(s.storage.applied.Position()), s.storage.applied}
 		s.executor.ObserveApplied()
 	}
