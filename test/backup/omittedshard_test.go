@@ -4,7 +4,6 @@ package backup_test
 
 import (
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +36,8 @@ func TestRestoreRefusesChannelToOmittedShard(t *testing.T) {
 	s.backUp("--shard", "1")
 	s.Close()
 
+	// The error names the first such channel. Shard 1 may have opened one in the other direction too.
+	omittedChannel := regexp.MustCompile(`channel=(2->1|1->2) has only one end`)
 	prepare := func(t *testing.T) (options devcluster.Options, restore []string) {
 		t.Parallel()
 		options = devcluster.Options{Directory: t.TempDir(), Topology: splitTopology, ShardCount: 2, HasNoDelay: true}
@@ -46,7 +47,7 @@ func TestRestoreRefusesChannelToOmittedShard(t *testing.T) {
 	t.Run("the advised time conserves money", func(t *testing.T) {
 		options, restore := prepare(t)
 		_, err := runCommand(t, restore...)
-		if err == nil || !strings.Contains(err.Error(), "channel=2->1 has only one end") {
+		if err == nil || !omittedChannel.MatchString(err.Error()) {
 			t.Fatalf("restore has error=%v, expected a refusal that names the channel", err)
 		}
 		requireCommand(t, append(restore, "--time", regexp.MustCompile(`--time (\S+),`).FindStringSubmatch(err.Error())[1])...)
@@ -62,7 +63,7 @@ func TestRestoreRefusesChannelToOmittedShard(t *testing.T) {
 		options, restore := prepare(t)
 		requireCommand(t, append(restore, "--accept-missing-shards", "2")...)
 		devtest.Start(t, options)
-		if _, err := runCommand(t, "reconcile", "--repair", "--dir", options.Directory); err == nil || !strings.Contains(err.Error(), "channel=2->1 has only one end") {
+		if _, err := runCommand(t, "reconcile", "--repair", "--dir", options.Directory); err == nil || !omittedChannel.MatchString(err.Error()) {
 			t.Errorf("reconcile has error=%v, expected one that names the channel", err)
 		}
 	})
