@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -58,13 +60,23 @@ func TestChecksumFailsIfALookupMissesARecord(t *testing.T) {
 			load.applyPayments(t, engine, 0, paymentCount, time.Now())
 			requireNoError(t, engine.Flush())
 			waitUntilCompacted(t, engine)
+			intact, err := engine.NewSnapshot()
+			requireNoError(t, err)
+			defer intact.Close()
+			_, err = intact.Checksum(t.Context())
+			requireNoError(t, err)
+
+			// The engine's goroutines read a published run, so a damaged copy replaces it.
+			source := intact.view.disk.trees[recordFamily].runs[0]
+			damaged := &run{runInfo: source.runInfo, file: source.file, summary: source.summary}
+			damage(t, damaged)
+			requireNoError(t, engine.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
+				next.runs[slices.Index(next.runs, source)] = damaged
+				return nil
+			}))
 			snapshot, err := engine.NewSnapshot()
 			requireNoError(t, err)
 			defer snapshot.Close()
-			_, err = snapshot.Checksum(t.Context())
-			requireNoError(t, err)
-
-			damage(t, snapshot.view.disk.trees[recordFamily].runs[0])
 			if _, err := snapshot.Checksum(t.Context()); !errors.Is(err, ErrCorrupt) || engine.Damage() == nil {
 				t.Errorf("Checksum() = %v and Damage() = %v, expected ErrCorrupt from both", err, engine.Damage())
 			}
