@@ -133,6 +133,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&c.options.AllowsExpiry, "allow-expiry", false, "accept payments that have expired, and do not check stored tokens")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report, with its time series, to `file`")
 	command.MarkFlagsRequiredTogether("host", "subnet")
+	command.AddCommand(newManyShardsCommand(), newBenchMergeCommand())
 	return command
 }
 
@@ -335,10 +336,15 @@ func (c *benchCommand) writeReport(command *cobra.Command, report *bench.Report)
 			return err
 		}
 	}
-	if c.reportPath == "" {
+	return writeJSONFile(c.reportPath, report)
+}
+
+// writeJSONFile does nothing if path is empty.
+func writeJSONFile(path string, report any) error {
+	if path == "" {
 		return nil
 	}
-	file, err := os.Create(c.reportPath)
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}

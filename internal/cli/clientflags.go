@@ -32,11 +32,16 @@ func addClientFlags(command *cobra.Command, retryTimeout time.Duration) *clientF
 	return c
 }
 
-func (c *clientFlags) connect(ctx context.Context) (_ *client.Client, err error) {
+// resolveOptions completes c.client with addresses and credentials.
+func (c *clientFlags) resolveOptions(ctx context.Context) (err error) {
 	if len(c.client.Addresses) == 0 {
 		c.client.Addresses, err = c.listAddresses(ctx)
 	}
-	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.client, c.passwordFile)); err != nil {
+	return errors.Join(err, c.admin.resolveClientCredentials(&c.client, c.passwordFile))
+}
+
+func (c *clientFlags) connect(ctx context.Context) (*client.Client, error) {
+	if err := c.resolveOptions(ctx); err != nil {
 		return nil, err
 	}
 	connected, err := client.Connect(ctx, c.client)

@@ -20,7 +20,7 @@ func RunMachine(ctx context.Context, options Options, machineOptions devcluster.
 	}
 	defer listener.Close()
 	go serveEcho(listener)
-	go logProcessorUse(ctx, options.Log, schedule)
+	go LogProcessorUse(ctx, options.Log, schedule)
 	machine, err := devcluster.StartMachine(machineOptions)
 	if err != nil {
 		return err

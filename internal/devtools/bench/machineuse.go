@@ -81,8 +81,8 @@ func (t machineTimes) describeSince(first machineTimes, seconds float64) string 
 	return text
 }
 
-// logProcessorUse writes, at the end of schedule, how this machine has spent its time.
-func logProcessorUse(ctx context.Context, log io.Writer, schedule Schedule) {
+// LogProcessorUse writes, at the end of schedule, how this machine has spent its time.
+func LogProcessorUse(ctx context.Context, log io.Writer, schedule Schedule) {
 	readAt := func(deadline time.Time) (machineTimes, error) {
 		if !sleepUntil(ctx, deadline) {
 			return machineTimes{}, ctx.Err()

@@ -121,7 +121,7 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 		if time.Now().After(schedule.Start) {
 			return nil, fmt.Errorf("start=%s passed before the keys were loaded", schedule.Start.Format(time.RFC3339))
 		}
-		go logProcessorUse(ctx, b.options.Log, schedule)
+		go LogProcessorUse(ctx, b.options.Log, schedule)
 		sleepUntil(ctx, schedule.Start.Add(-schedule.Warmup))
 		r.schedule.Warmup = time.Until(schedule.Start)
 	}

@@ -14,17 +14,17 @@ import (
 
 func TestZipfMatchesExactDistribution(t *testing.T) {
 	const rankCount, drawCount = 1000, 1_000_000
-	distribution, source := newZipf(rankCount, zipfExponent), rand.NewPCG(1, 2)
+	distribution, source := NewZipf(rankCount, ZipfExponent), rand.NewPCG(1, 2)
 	counts := make([]float64, rankCount+1)
 	for range drawCount {
-		counts[distribution.drawRank(source)]++
+		counts[distribution.DrawRank(source)]++
 	}
 	totalWeight := 0.0
 	for rank := 1; rank <= rankCount; rank++ {
-		totalWeight += math.Pow(float64(rank), -zipfExponent)
+		totalWeight += math.Pow(float64(rank), -ZipfExponent)
 	}
 	for rank := 1; rank <= rankCount; rank++ {
-		expected := drawCount * math.Pow(float64(rank), -zipfExponent) / totalWeight
+		expected := drawCount * math.Pow(float64(rank), -ZipfExponent) / totalWeight
 		if math.Abs(counts[rank]-expected) > 5*math.Sqrt(expected) {
 			t.Errorf("rank=%d was drawn %.0f times, expected %.0f", rank, counts[rank], expected)
 		}

@@ -19,9 +19,10 @@ const (
 	DeclinedAmount = 1000 * OpeningBalance
 	// MemoSize is the length of a payment's incompressible memo.
 	MemoSize = 100
+	// ZipfExponent is that of the payees' popularity.
+	ZipfExponent = 0.99
 
-	maxAmount    = 1000
-	zipfExponent = 0.99
+	maxAmount = 1000
 	// One payment in duplicatePeriod repeats one of the duplicateWindow before it.
 	duplicatePeriod = 200
 	duplicateWindow = 10_000
@@ -55,12 +56,12 @@ type Workload struct {
 
 	seed         uint64
 	accountCount int
-	destinations zipf
+	destinations Zipf
 }
 
 // NewWorkload returns the workload of seed. accountCount must be at least 2.
 func NewWorkload(seed uint64, accountCount int) *Workload {
-	return &Workload{seed: seed, accountCount: accountCount, destinations: newZipf(accountCount, zipfExponent)}
+	return &Workload{seed: seed, accountCount: accountCount, destinations: NewZipf(accountCount, ZipfExponent)}
 }
 
 // AccountCount returns the number of accounts, which are numbered from 0.
@@ -155,7 +156,7 @@ func (w *Workload) seedSource(source *rand.PCG, index uint64) (distance uint64) 
 
 func (w *Workload) drawTransfer(source *rand.PCG) Payment {
 	accountCount := uint64(w.accountCount)
-	to := w.destinations.drawRank(source) * rankMultiplier % accountCount
+	to := w.destinations.DrawRank(source) * rankMultiplier % accountCount
 	from := (to + 1 + source.Uint64()%(accountCount-1)) % accountCount
 	payment := Payment{From: int(from), To: int(to), Amount: int64(1 + source.Uint64()%maxAmount)}
 	if w.IsCold && source.Uint64()%declinePeriod == 0 {

@@ -1,0 +1,250 @@
+package manyshards
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"regexp"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/devtools/bench"
+	"example.com/cascade/internal/devtools/emulation"
+)
+
+// Options configures a Generator.
+type Options struct {
+	Plan
+	// Index is below Plan.GeneratorCount.
+	Index int
+	// Client's RetryTimeout is how long a payment may take before it fails.
+	Client client.Options
+	// Start is when the warm-up ends. If it is zero, the warm-up begins once all generators are ready.
+	Start time.Time
+	// Tick is the time between two wake-ups of the sender, each of which sends the payments that are due.
+	Tick time.Duration
+	// MaxInFlightCount bounds the memory. A payment that is due while so many wait fails as "unsent".
+	MaxInFlightCount int
+	// BarrierTimeout limits each wait for the other generators, and the time to settle failed payments.
+	BarrierTimeout time.Duration
+	// Log receives progress lines.
+	Log io.Writer
+}
+
+// Generator sends one share of a plan's payments. Call Run, then Check, then Close.
+type Generator struct {
+	options  Options
+	client   *client.Client
+	workload *workload
+	schedule schedule
+	start    time.Time
+	recorder *recorder
+}
+
+var errUnsent = errors.New("too many payments are in flight")
+
+// Open creates this generator's accounts, and waits until the other generators have created theirs.
+func Open(ctx context.Context, options Options) (*Generator, error) {
+	if options.Index < 0 || options.Index >= options.GeneratorCount || options.MaxInFlightCount < 1 || options.Tick < 0 {
+		return nil, fmt.Errorf("generator_index=%d must be from 0 to below generators=%d, max_in_flight=%d positive, and tick=%s not negative",
+			options.Index, options.GeneratorCount, options.MaxInFlightCount, options.Tick)
+	}
+	if options.GeneratorCount == 1 {
+		options.Seed = cmp.Or(options.Seed, rand.Uint64()>>11) // Exact in a JSON number.
+	}
+	clusterClient, err := client.Connect(ctx, options.Client)
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{options: options, client: clusterClient}
+	if err := g.prepare(ctx); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *Generator) prepare(ctx context.Context) (err error) {
+	openedAt, plan := time.Now(), &g.options.Plan
+	if err := plan.applyDefaults(g.client.ListShards()); err != nil {
+		return err
+	}
+	if g.workload, err = newWorkload(plan, g.client.ShardIndex); err != nil {
+		return err
+	}
+	g.schedule = plan.newSchedule()
+	if err := g.openAccounts(ctx); err != nil {
+		return fmt.Errorf("open accounts: %w", err)
+	}
+	g.logf("opened its share of %d accounts in %.1f s; seed %d", plan.AccountCount, time.Since(openedAt).Seconds(), plan.Seed)
+	deadline := time.Now().Add(g.options.BarrierTimeout)
+	if g.start = g.options.Start; !g.start.IsZero() {
+		if deadline = g.start.Add(-plan.Warmup); time.Now().After(deadline) {
+			return fmt.Errorf("generator_index=%d missed the warm-up=%s before start=%s by %s",
+				g.options.Index, plan.Warmup, g.start.Format(time.RFC3339), time.Since(deadline).Round(time.Millisecond))
+		}
+	}
+	readyAt, err := g.passBarrier(ctx, stageReady, deadline)
+	if g.start.IsZero() {
+		const startDelay = 5 * barrierPollInterval
+		g.start = readyAt.Add(startDelay + plan.Warmup)
+	}
+	g.start = time.Now().Add(time.Until(g.start)) // Adds a monotonic reading.
+	return err
+}
+
+// GetStart returns when the warm-up ends.
+func (g *Generator) GetStart() time.Time { return g.start }
+
+// Close closes the connections to the cluster.
+func (g *Generator) Close() { g.client.Close() }
+
+func (g *Generator) logf(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(g.options.Log, format+"\n", arguments...)
+}
+
+// Run sends each payment when it is due, on a goroutine that has no other, and returns once all have a result or have failed.
+func (g *Generator) Run(ctx context.Context) (*Report, error) {
+	g.logf("measurement starts at %s (Unix time %.3f)", g.start.UTC().Format(time.RFC3339Nano), float64(g.start.UnixMilli())/1000)
+	g.recorder = newRecorder(g.workload, g.options.Index, g.start)
+	// Every call would lock the Done channel of a shared context.
+	defer context.AfterFunc(ctx, g.Close)()
+	callCtx := context.WithoutCancel(ctx)
+	// Workers are reused, because a new goroutine would grow its stack for each payment.
+	idleWorkers, workerCount := make(chan uint64), 0
+	var workers sync.WaitGroup
+	wakeup.Sleep(ctx, time.Until(g.start.Add(-g.options.Warmup)))
+	var now time.Duration
+	for index := uint64(g.options.Index); index < g.schedule.countPayments(); index += uint64(g.options.GeneratorCount) {
+		if due := g.schedule.getOffset(index); workerCount == 0 || due > now {
+			if workerCount > 0 {
+				due = max(due, now+g.options.Tick)
+			}
+			emulation.SleepPrecisely(due - time.Since(g.start))
+			if now = time.Since(g.start); ctx.Err() != nil {
+				break
+			}
+		}
+		select {
+		case idleWorkers <- index:
+			continue
+		default:
+		}
+		if workerCount == g.options.MaxInFlightCount {
+			p := g.workload.getPayment(index)
+			g.recorder.record(index, &p, timing{g.schedule.getOffset(index), now, now}, client.Receipt{}, errUnsent)
+			continue
+		}
+		workerCount++
+		workers.Go(func() {
+			for index, isOpen := index, true; isOpen; index, isOpen = <-idleWorkers {
+				g.measurePayment(callCtx, index)
+			}
+		})
+	}
+	close(idleWorkers)
+	workers.Wait()
+	g.recorder.report.Generators[0].MaxInFlightCount = workerCount
+	return g.recorder.report, ctx.Err()
+}
+
+func (g *Generator) measurePayment(ctx context.Context, index uint64) {
+	p := g.workload.getPayment(index)
+	times := timing{scheduled: g.schedule.getOffset(index), sent: time.Since(g.start)}
+	receipt, err := g.pay(ctx, &p)
+	times.completed = time.Since(g.start)
+	g.recorder.record(index, &p, times, receipt, err)
+}
+
+// pay returns nil if p has the final result that the plan determines, and bench.ErrMismatch if it has the other.
+func (g *Generator) pay(ctx context.Context, p *payment) (receipt client.Receipt, err error) {
+	legs := g.workload.appendLegs(make([]client.Payment, 0, 2), p)
+	if len(legs) == 1 {
+		receipt, err = g.client.Transfer(ctx, legs[0])
+	} else {
+		var receipts []client.Receipt
+		if receipts, err = g.client.TransferAtomic(ctx, legs...); err == nil {
+			receipt = receipts[0]
+		}
+	}
+	switch isDeclined := errors.Is(err, client.ErrDeclined); {
+	case err != nil && !isDeclined:
+		return client.Receipt{}, err
+	case isDeclined != p.isRefused:
+		return client.Receipt{}, errors.Join(fmt.Errorf("%w: payment key=%s has declined=%t, expected %t", bench.ErrMismatch, legs[0].Key, isDeclined, p.isRefused), err)
+	default:
+		return receipt, nil
+	}
+}
+
+var causePattern = regexp.MustCompile(`cause=(\w+)`)
+
+// classifyFailure returns the cause under which a report counts err.
+func classifyFailure(err error) string {
+	switch {
+	case errors.Is(err, errUnsent):
+		return "unsent"
+	case errors.Is(err, bench.ErrMismatch):
+		return "wrong result"
+	case errors.Is(err, client.ErrPending):
+		return "pending"
+	case errors.Is(err, client.ErrOverloaded):
+		return "overload"
+	}
+	if match := causePattern.FindStringSubmatch(err.Error()); match != nil {
+		return match[1]
+	}
+	if errors.Is(err, client.ErrUncertain) {
+		return "uncertain"
+	}
+	return "other"
+}
+
+// Check repeats the failed payments until each has its final result, waits until the other generators have done
+// so, and checks this generator's share of the balances. It adds the outcome to the report that Run has returned.
+func (g *Generator) Check(ctx context.Context) error {
+	summary, startedAt := &g.recorder.report.Generators[0], time.Now()
+	err := g.settleFailures(ctx)
+	if err == nil {
+		_, err = g.passBarrier(ctx, stageSettled, time.Now().Add(g.options.BarrierTimeout))
+	}
+	if err == nil {
+		summary.CheckedAccountCount, err = g.checkBalances(ctx)
+	}
+	if err = errors.Join(g.recorder.mismatch, err); err != nil {
+		summary.CheckError = err.Error()
+	}
+	summary.CheckSeconds = time.Since(startedAt).Seconds()
+	return err
+}
+
+// settleFailures never repeats an acknowledged payment, which would hide its loss.
+func (g *Generator) settleFailures(ctx context.Context) error {
+	const parallelPaymentCount, retryInterval = 4096, 200 * time.Millisecond
+	failedIndexes := g.recorder.failedIndexes
+	g.logf("settling %d failed payments", len(failedIndexes))
+	ctx, cancel := context.WithTimeout(ctx, g.options.BarrierTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range min(parallelPaymentCount, len(failedIndexes)) {
+		group.Go(func() error {
+			for offset := worker; offset < len(failedIndexes); {
+				p := g.workload.getPayment(failedIndexes[offset])
+				if _, err := g.pay(ctx, &p); err == nil {
+					offset += parallelPaymentCount
+				} else if errors.Is(err, bench.ErrMismatch) || !wakeup.Sleep(ctx, retryInterval) {
+					return fmt.Errorf("settle %d failed payments within timeout=%s: %w", len(failedIndexes), g.options.BarrierTimeout, err)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
