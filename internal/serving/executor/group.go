@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// A group is full at maxGroupRequests requests or maxGroupSize bytes. The
+	// A group is full at maxGroupRequests requests and legs, or maxGroupSize bytes. The
 	// executor looks for commits only between groups, so they must be short.
 	maxGroupRequests = 128
 	maxGroupSize     = 512 << 10
-	// Cost counts the arguments of requests other than TRANSFER, and each KiB of
+	// Cost counts the arguments of commands other than payments, and each KiB of
 	// requests and values. A unit takes up to about a microsecond to execute.
 	minExpensiveCost = 96
 	maxGroupCost     = 256
@@ -57,6 +57,8 @@ type Group struct {
 
 	argumentCount, argumentSize int
 	hasPayment                  bool
+	// legCount counts the payments in ATOMIC requests.
+	legCount int
 	// mayBeLarge says that the group is one request for which Call.MayBeLarge.
 	// precomputation is then nil only if nothing of it can be precomputed.
 	mayBeLarge, needsPrecomputation bool
@@ -118,7 +120,7 @@ func (g *Group) GetBurst() uint64 { return g.burst }
 
 // IsFull reports whether the group should be submitted before another request is added.
 func (g *Group) IsFull() bool {
-	return len(g.requests) >= maxGroupRequests || g.getSize() >= maxGroupSize || g.argumentCount >= maxGroupCost || g.mayBeLarge
+	return len(g.requests)+g.legCount >= maxGroupRequests || g.getSize() >= maxGroupSize || g.argumentCount >= maxGroupCost || g.mayBeLarge
 }
 
 func (g *Group) getCost() int { return g.argumentCount + (g.argumentSize+g.valueSize)>>10 }
@@ -148,7 +150,9 @@ func (g *Group) FollowsRefusal() bool { return g.burst < g.Stream.firstAcceptedB
 func (g *Group) addCost(call *command.Call) {
 	g.argumentSize += call.Size()
 	g.hasPayment = g.hasPayment || call.HasPayment()
-	if !call.IsPayment() {
+	if legCount, legArgumentCount := call.CountLegs(); legCount > 0 && !call.MayBeLarge() {
+		g.legCount, g.argumentCount = g.legCount+legCount, g.argumentCount+call.ArgumentCount()-legArgumentCount
+	} else if !call.IsPayment() {
 		g.argumentCount += call.ArgumentCount()
 	}
 	g.mayBeLarge, g.precomputation = g.Len() == 0 && call.MayBeLarge(), nil
@@ -175,7 +179,7 @@ func (g *Group) Reset() {
 	g.Failures, g.Tickets = nil, g.Tickets[:0]
 	g.requests, g.Replies.Buffer = g.requests[:0], recycleBuffer(g.Replies.Buffer)
 	g.requestSize, g.readEpoch, g.argumentCount, g.argumentSize, g.checkedGeneration = 0, 0, 0, 0, 0
-	g.hasPayment, g.mayBeLarge, g.needsPrecomputation, g.precomputation = false, false, false, nil
+	g.hasPayment, g.legCount, g.mayBeLarge, g.needsPrecomputation, g.precomputation = false, 0, false, false, nil
 }
 
 func recycleBuffer(buffer []byte) []byte {
