@@ -84,6 +84,25 @@ func (c *Call) IsPayment() bool {
 	return c.spec.Flags&commandspec.FlagPayment != 0 && c.channelResult == nil
 }
 
+// CountLegs returns the number of TRANSFER and CAPTURE commands of an ATOMIC, and that of its arguments outside the other commands and the conditions. Both are 0 if it has none.
+func (c *Call) CountLegs() (legCount, argumentCount int) {
+	if c.spec != atomicSpec {
+		return 0, 0
+	}
+	argumentCount = c.argumentCount
+	for _, command := range c.queued {
+		if command.isLeg() {
+			legCount++
+		} else {
+			argumentCount -= command.argumentCount
+		}
+	}
+	if legCount == 0 {
+		return 0, 0
+	}
+	return legCount, argumentCount
+}
+
 // MayPrefetchInBatch reports whether the call reads only the keys that it names and has a short reply, so that its group can read them together.
 func (c *Call) MayPrefetchInBatch() bool {
 	return c.spec == transferSpec || c.spec == historySpec || c.channelResult != nil

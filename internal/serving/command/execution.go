@@ -42,6 +42,10 @@ type execution struct {
 	// collector is set while an ATOMIC debits legs that it credits later.
 	collector     *legCollector
 	journalBuffer []byte
+	// startedRoute is that of the group that the transaction has started, or zero.
+	startedRoute paymentRoute
+	// hasUsedGroupCache says that a rollback must empty that cache.
+	hasUsedGroupCache bool
 
 	// payer and payee are the accounts of the running payment, and capturedHold its hold.
 	payer, payee            account
@@ -71,6 +75,7 @@ func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
 	e.remainingMatchSteps, e.hasOversizedReply, e.isInMulti = maxMatchStepCount, false, false
 	e.entries, e.savedEnds, e.hasTicket = e.entries[:0], e.savedEnds[:0], false
+	e.startedRoute, e.hasUsedGroupCache = paymentRoute{}, false
 	if e.lastBlocked = (paymentRoute{}); reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}
@@ -182,6 +187,9 @@ func (e *execution) rollBack() {
 	e.primary.ledgerClock.isLoaded = false
 	e.primary.watches.discardModified()
 	e.discardChannelChanges()
+	if e.startedRoute = (paymentRoute{}); e.hasUsedGroupCache {
+		e.primary.groups = nil
+	}
 	e.precomputation.resetUse()
 }
 

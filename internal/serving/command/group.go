@@ -13,7 +13,7 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 )
 
-// A group is the debited legs of one ATOMIC, named by a hash of its GTID. It asks each destination for a promise.
+// A group is the debited legs of one ATOMIC, named by its GTID. It asks each destination for a promise.
 // With the last answer, a rejection refunds every leg. Otherwise that releases them, and they can then only be credited. A
 // promise stores nothing on its destination, and locks nothing: see held.go for an account that changes meanwhile.
 //
@@ -44,31 +44,42 @@ func newAwaitedEntry(route paymentRoute, entry *channel.Entry) awaitedEntry {
 }
 
 // computeGroupID returns an id that is not 0. A sequence alone would be used again after a forced failover.
-func computeGroupID(debitedAt gtid.GTID) uint64 { return xxh3.Hash(appendGTID(nil, debitedAt))>>2 + 1 }
+// The ids of one epoch ascend, so that the elements of the unfinished groups are neighbors in every tree.
+func computeGroupID(debitedAt gtid.GTID) uint64 {
+	return (xxh3.Hash(appendUvarints(nil, uint64(debitedAt.Epoch)))+uint64(debitedAt.Sequence))%(1<<62) + 1
+}
 
 func newGroupKey(prefix byte, group uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefix}, group)
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8+8), prefix), group)
+}
+
+func newLegKey(group uint64, index int) []byte {
+	return binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index))
 }
 
 func newGroupAgeKey(group, debitedAt uint64) []byte {
 	return binary.BigEndian.AppendUint64(newGroupKey(prefixGroupAge, debitedAt), group)
 }
 
-func (e *execution) putGroup(group uint64, progress groupProgress) {
-	value := append(e.writeBuffer[:0], 0)
-	if progress.isReleased {
-		value[0] = 1
-	}
-	value = appendUvarints(value, progress.debitedAt, uint64(progress.refusal.index), uint64(progress.refusal.status))
-	value = appendBytes(value, progress.restoredLegs)
-	for _, routes := range [][]awaitedEntry{progress.promises, progress.credits} {
+func (p *groupProgress) append(value []byte) []byte {
+	value = appendUvarints(value, encodeBoolean(p.isReleased), p.debitedAt, uint64(p.refusal.index), uint64(p.refusal.status))
+	value = appendBytes(value, p.restoredLegs)
+	for _, routes := range [][]awaitedEntry{p.promises, p.credits} {
 		value = appendUvarints(value, uint64(len(routes)))
 		for _, route := range routes {
 			value = appendUvarints(appendRoute(value, route.paymentRoute), route.keyHash)
 		}
 	}
-	for _, token := range progress.creditTokens {
+	for _, token := range p.creditTokens {
 		value = appendGTID(appendUvarints(value, uint64(token.Slot), uint64(token.Token.Shard)), token.Token.GTID)
+	}
+	return value
+}
+
+func (e *execution) putGroup(group uint64, progress groupProgress) {
+	value := progress.append(e.writeBuffer[:0])
+	if cached := e.findCachedGroup(group); cached != nil {
+		cached.progress = append(cached.progress[:0], value...)
 	}
 	e.putElement(newGroupKey(prefixGroup, group), value)
 }
@@ -77,11 +88,12 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 	if group == 0 {
 		return progress, false, nil
 	}
-	encoded, found, err := e.reader.GetElement(newGroupKey(prefixGroup, group), nil)
-	if err != nil || !found {
+	var input decoder
+	if cached := e.findCachedGroup(group); cached != nil {
+		input.remaining = cached.progress
+	} else if input.remaining, found, err = e.reader.GetElement(newGroupKey(prefixGroup, group), nil); err != nil || !found {
 		return progress, false, err
 	}
-	input := decoder{remaining: encoded}
 	progress.isReleased, progress.debitedAt = input.readUvarint() == 1, input.readUvarint()
 	progress.refusal = legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
 	progress.restoredLegs = bytes.Clone(input.readBytes())
@@ -97,7 +109,7 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 }
 
 func (e *execution) startGroup(collector *legCollector, refusal legRefusal) error {
-	progress := groupProgress{refusal: refusal}
+	progress := groupProgress{debitedAt: uint64(e.gtid.Sequence), refusal: refusal}
 	clear(collector.amountByPayee)
 	for _, leg := range collector.legs {
 		if destination := e.primary.GetKeyOwner(leg.To); destination != e.primary.Shard {
@@ -111,7 +123,10 @@ func (e *execution) startGroup(collector *legCollector, refusal legRefusal) erro
 			head.payloads.add(head.Sent.Number, collector.size, e.primary.getStepBudget()) // The release cannot be refused.
 		}
 	}
-	return e.holdLegs(collector.route.number, collector.legs, progress)
+	err := e.holdLegs(collector.route.number, collector.legs, progress)
+	e.cacheGroup(collector.route.number, progress, collector.legs, collector.size)
+	e.startedRoute = collector.route
+	return err
 }
 
 // holdLegs stores a new group of legs, which are debited.
@@ -123,9 +138,10 @@ func (e *execution) holdLegs(group uint64, legs []channel.Entry, progress groupP
 }
 
 func (e *execution) putLegs(group uint64, firstIndex int, legs []channel.Entry) error {
+	e.evictLegs(group)
 	held := channel.Held{HeldLegCount: int64(len(legs))}
 	for index, leg := range legs {
-		e.putElement(binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(firstIndex+index)), leg.Append(e.writeBuffer[:0]))
+		e.putElement(newLegKey(group, firstIndex+index), leg.Append(e.writeBuffer[:0]))
 		held.HeldTotal += uint64(leg.Amount)
 	}
 	_, err := e.addHeld(held)
@@ -143,6 +159,13 @@ func (l heldLeg) getIndex() int {
 }
 
 func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
+	if cached := e.findCachedGroup(group); cached != nil && cached.legs != nil {
+		legs = make([]heldLeg, 0, 2)
+		for leg := range cached.legs.List() {
+			legs = append(legs, heldLeg{*leg, newLegKey(group, len(legs))})
+		}
+		return legs, nil
+	}
 	var decodeErr error
 	err = e.reader.IterateElements(newGroupKey(prefixLeg, group), newGroupKey(prefixLeg, group+1), false, func(key, value []byte) bool {
 		leg := heldLeg{elementKey: bytes.Clone(key)}
@@ -158,6 +181,7 @@ func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
 func (e *execution) deleteLegs(legs []heldLeg) error {
 	held := channel.Held{HeldLegCount: -int64(len(legs))}
 	for _, leg := range legs {
+		e.evictLegs(binary.BigEndian.Uint64(leg.elementKey[1:]))
 		e.transaction.DeleteElement(leg.elementKey)
 		held.HeldTotal -= uint64(leg.Amount)
 	}
@@ -218,6 +242,7 @@ func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProg
 }
 
 func (e *execution) deleteGroup(group uint64, progress groupProgress) {
+	e.evictGroup(group)
 	e.hasWritten = true
 	e.transaction.DeleteElement(newGroupKey(prefixGroup, group))
 	e.transaction.DeleteElement(newGroupAgeKey(group, progress.debitedAt))
@@ -296,10 +321,11 @@ func (e *execution) isReleaseOversized(legs []heldLeg, heads []*outboundEnd) boo
 
 // releaseLegs takes the channel of each leg, or nil for one in this shard.
 func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundEnd, progress *groupProgress) (err error) {
-	var encodedLegs channel.Entries
+	encodedLegs := channel.Entries(e.writeBuffer[:0])
 	for _, leg := range legs {
 		encodedLegs = leg.Append(encodedLegs)
 	}
+	encodedLegs = bytes.Clone(encodedLegs)
 	if len(progress.restoredLegs) > 0 {
 		encodedLegs, progress.restoredLegs = progress.restoredLegs, nil
 	}

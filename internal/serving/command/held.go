@@ -95,7 +95,11 @@ func decodeBlocked(value []byte) (blocked blockedAmount, err error) {
 }
 
 func (e *execution) countBlocked(route paymentRoute) (int, error) {
-	encoded, _, err := e.reader.GetElement(appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number), nil)
+	state := new(mayBePresent)
+	if e.primary != nil {
+		state = &e.primary.blockedRoutes
+	}
+	encoded, _, err := e.getRareElement(state, appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number))
 	count, _ := binary.Uvarint(encoded)
 	return int(count), err
 }
@@ -106,6 +110,7 @@ func (e *execution) addBlockedCount(route paymentRoute, change int) error {
 	}
 	count, err := e.countBlocked(route)
 	if key := appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number); count+change > 0 {
+		e.primary.blockedRoutes = mayBePresent
 		e.putElement(key, appendUvarints(nil, uint64(count+change)))
 	} else {
 		e.hasWritten = true

@@ -118,6 +118,9 @@ type primaryState struct {
 	// outbound caches the ends of the channels by destination.
 	outbound map[int]*outboundEnd
 	splits   splitState
+	groups   groupCache
+	// voidMarks and blockedRoutes describe the elements with prefixVoid and prefixBlockedRoute.
+	voidMarks, blockedRoutes presence
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
 	// storedRefusal is the result of GetStoredRefusal.

@@ -185,6 +185,14 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 	return nil
 }
 
+// findLeg is findPayment for a leg of the running ATOMIC. It reads nothing if that has just started a group.
+func (e *execution) findLeg(command *Call) (paymentKeyState, error) {
+	if e.startedRoute.number != 0 {
+		return paymentKeyState{isPaid: true, isPending: true, paidAt: e.gtid, route: e.startedRoute}, nil
+	}
+	return e.findPayment(command)
+}
+
 // findDeclinedLeg returns the error of an ATOMIC of which an earlier request has had a payment declined or refunded, or nil.
 func (e *execution) findDeclinedLeg(commands []*Call) error {
 	var abort error
@@ -192,7 +200,7 @@ func (e *execution) findDeclinedLeg(commands []*Call) error {
 		if !command.isLeg() {
 			continue
 		}
-		_, err := e.findPayment(command)
+		_, err := e.findLeg(command)
 		decline, isDecline := errors.AsType[replyError](err)
 		switch {
 		case err != nil && !isDecline:
@@ -219,7 +227,7 @@ func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate b
 		if !command.isLeg() {
 			continue
 		}
-		state, err := e.findPayment(command)
+		state, err := e.findLeg(command)
 		if errors.Is(err, errPaymentExpired) {
 			return commandFailure{index, errPaymentExpired}.formatAbort() // Its refund may have expired with it.
 		} else if err != nil {

@@ -33,6 +33,7 @@ type Move struct {
 func newLastResentKey(id channel.ID) []byte { return appendNumberedKey(nil, prefixVoid, id, 0) }
 
 func (e *execution) putVoid(route paymentRoute) {
+	e.primary.voidMarks = mayBePresent
 	e.putElement(appendNumberedKey(nil, prefixVoid, route.ID, route.number), nil)
 }
 
@@ -43,7 +44,7 @@ func (e *execution) takeVoid(route paymentRoute, entry *channel.Entry) (bool, er
 		return !slices.Contains(progress.promises, newAwaitedEntry(route, entry)), err
 	}
 	key := appendNumberedKey(nil, prefixVoid, route.ID, route.number)
-	_, isVoid, err := e.reader.GetElement(key, nil)
+	_, isVoid, err := e.getRareElement(&e.primary.voidMarks, key)
 	if isVoid {
 		e.hasWritten = true
 		e.transaction.DeleteElement(key)

@@ -1,0 +1,96 @@
+package command
+
+import (
+	"example.com/cascade/internal/model/channel"
+)
+
+// A lookup of an element costs many times that of a key, and most of all if the element is absent. A
+// primary therefore answers the lookups of a usual settlement from memory. The elements stay authoritative.
+
+const (
+	// The ids of consecutive transactions' groups are consecutive, so a group stays cached for groupCacheCapacity transactions.
+	groupCacheCapacity = 1 << 14
+	maxCachedLegsSize  = 1 << 10
+)
+
+// cachedGroup holds the elements of a group that this primary has started.
+type cachedGroup struct {
+	group    uint64
+	progress []byte
+	// legs has every leg from index 0 on, or is nil if they have changed since the start.
+	legs channel.Entries
+}
+
+// groupCache is indexed by the remainder of a group's id. A newer group replaces an older one.
+type groupCache map[uint64]*cachedGroup
+
+// findCachedGroup returns nil if group is not cached. The transaction may change the result.
+func (e *execution) findCachedGroup(group uint64) *cachedGroup {
+	if e.primary == nil {
+		return nil
+	}
+	cached := e.primary.groups[group%groupCacheCapacity]
+	if cached == nil || cached.group != group {
+		return nil
+	}
+	e.hasUsedGroupCache = true
+	return cached
+}
+
+// cacheGroup follows the writes that start group.
+func (e *execution) cacheGroup(group uint64, progress groupProgress, legs []channel.Entry, legsSize int) {
+	if legsSize > maxCachedLegsSize {
+		return
+	}
+	encoded := e.writeBuffer[:0]
+	for _, leg := range legs {
+		encoded = leg.Append(encoded)
+	}
+	cached := &cachedGroup{group: group, legs: append(channel.Entries(nil), encoded...)}
+	cached.progress = append(cached.progress, progress.append(e.writeBuffer[:0])...)
+	if e.primary.groups == nil {
+		e.primary.groups = groupCache{}
+	}
+	e.primary.groups[group%groupCacheCapacity], e.hasUsedGroupCache = cached, true
+}
+
+func (e *execution) evictLegs(group uint64) {
+	if cached := e.findCachedGroup(group); cached != nil {
+		cached.legs = nil
+	}
+}
+
+func (e *execution) evictGroup(group uint64) {
+	if e.findCachedGroup(group) != nil {
+		delete(e.primary.groups, group%groupCacheCapacity)
+	}
+}
+
+// presence says whether a rare kind of element exists. Whatever writes one sets it to mayBePresent, which lasts for the epoch.
+type presence uint8
+
+const (
+	presenceUnknown presence = iota
+	knownAbsent
+	mayBePresent
+)
+
+// getRareElement is GetElement for a numbered key of the kind that state describes. The number 0 is not of that kind.
+func (e *execution) getRareElement(state *presence, key []byte) (value []byte, found bool, err error) {
+	if *state == presenceUnknown {
+		err := e.reader.IterateElements(key[:1], []byte{key[0] + 1}, false, func(key, _ []byte) bool {
+			found = [8]byte(key[1+channelIDSize:]) != [8]byte{}
+			return !found
+		})
+		if err != nil {
+			return nil, false, err
+		}
+		if *state = knownAbsent; found {
+			*state = mayBePresent
+		}
+	}
+	if *state == knownAbsent {
+		return nil, false, nil
+	}
+	return e.reader.GetElement(key, nil)
+}

@@ -1,0 +1,26 @@
+package outbox_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func formatFeePayment(index int, payee string) string {
+	return formatAtomic(fmt.Sprint(index), fmt.Sprintf("TRANSFER {0}p%d {0}a %s 2 MINBALANCE -99999", index, payee), fmt.Sprintf("TRANSFER {0}f%d {0}a {2}a 1 MINBALANCE -99999", index))
+}
+
+func TestSettlementLooksUpFewElementsForEachGroup(t *testing.T) {
+	const groupCount, maxReadsPerGroup = 200, 2
+	c := newCluster(t)
+	for index := range groupCount {
+		c.debit("%s", formatFeePayment(index, "{1}a"))
+	}
+	store := c.shards[0].store
+	store.UnpredictedReadCount = 0
+	c.run(time.Second)
+	if store.UnpredictedReadCount > maxReadsPerGroup*groupCount {
+		t.Errorf("read_count=%d for group_count=%d, expected at most %d each", store.UnpredictedReadCount, groupCount, maxReadsPerGroup)
+	}
+	c.expectBalances(100-3*groupCount, 100, 100+2*groupCount, 100+groupCount)
+}
