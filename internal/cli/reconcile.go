@@ -127,6 +127,9 @@ func (l *halfPaymentList) printResult(command *cobra.Command, operation adminapi
 		for _, key := range warnings.Unrecorded {
 			fmt.Fprintf(l.output, "warning: a restored debit has no record, because its key is in use or has expired: key=%q\n", key)
 		}
+		for _, key := range warnings.Skipped {
+			fmt.Fprintf(l.output, "warning: a leg of a restored ATOMIC was not paid again, because a retry has paid or declined it, and that record is gone: key=%q\n", key)
+		}
 	}
 	return cmp.Or(printErr, l.err, err)
 }
@@ -136,7 +139,7 @@ func (l *halfPaymentList) readRepairWarnings(command *cobra.Command, operation a
 	if !operation.Request.Repair || operation.State != adminapi.StateSucceeded {
 		return nil, nil
 	}
-	warnings := &channel.RepairWarnings{Overdrafts: []channel.Overdraft{}, Unrecorded: []string{}}
+	warnings := &channel.RepairWarnings{Overdrafts: []channel.Overdraft{}, Unrecorded: []string{}, Skipped: []string{}}
 	for _, step := range operation.Steps {
 		err := l.client.AppendRepairWarnings(command.Context(), step.Shard, warnings)
 		if response, isResponse := errors.AsType[*jsonhttp.Error](err); isResponse && response.StatusCode == http.StatusForbidden {

@@ -10,4 +10,9 @@
   A retry of the whole `ATOMIC` beside such a leg also stored `CONFLICT`, which outlived the repair. It now gets `cause=channel` before the repair and `pending` after it.
 - **Test:** `TestRepairSkipsLegsThatRetriesHavePaid`, `TestRestoredGroupPaysALegWhoseRetryIsRefunded` and `TestLegRetrySeeds`, whose seed 12 catches the mutant `restore-repeats-retried-leg`. The seeds retry no leg that would be refunded.
 - **Cost:** A restored group stays pending while the retry of one of its legs is. The repair overrides a retry's decline or refund, as it does a deposed primary's. No format changes.
-- **Still open:** A tester of this fix, which is a model, deleted the retry's record before the repair, or let it expire, and the leg was paid twice. A digest does not say whether it replaced a payment or a decline, so neither paying nor skipping is always right. No fix was tried. The repair names the key, and `TestRepairSkipsRetriedLegWhoseRecordIsDeleted` is an expected failure.
+- **Second find:** A tester of this fix, which is a model, deleted the retry's record before the repair, or let it expire, and the leg was paid twice.
+  A digest does not say whether it replaced a payment or a decline. The repair now skips such a leg and names it, so the retry's final answer stands in both cases.
+  The price is that a retry's decline is no longer overridden once its record is gone, which leaves that leg to the operator. A leg that its destination has credited is debited all the same.
+  `TestRepairSkipsRetriedLegWhoseRecordIsDeleted` and `TestRepairDebitsCreditedLegWhoseKeyHasDigest` show both.
+- **Still open:** A `uuidv7` id expires without a digest, so a retried leg looks like one that nobody has retried. Skipping those would halve the `ATOMIC`s of every late repair.
+  It needs a repair later than `payment_retention`, between shards that had no payment in the surviving history. A fix must stop expiry after a forced failover until every other shard has answered, with or without a channel.

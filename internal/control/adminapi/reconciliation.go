@@ -41,7 +41,7 @@ func (c *Client) VisitHalfPayments(ctx context.Context, loss reconcile.Loss, vis
 func (c *Client) AppendRepairWarnings(ctx context.Context, shard int, warnings *channel.RepairWarnings) error {
 	for request := (channel.RepairWarningRequest{Shard: shard}); ; {
 		page, err := call[channel.RepairWarningPage](ctx, c, http.MethodPost, RepairWarningsPath, request)
-		warnings.Overdrafts, warnings.Unrecorded = append(warnings.Overdrafts, page.Overdrafts...), append(warnings.Unrecorded, page.Unrecorded...)
+		warnings.Append(page.RepairWarnings)
 		if request.Cursor = page.Next; err != nil || len(page.Next) == 0 {
 			return err
 		}

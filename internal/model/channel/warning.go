@@ -5,6 +5,13 @@ type RepairWarnings struct {
 	Overdrafts []Overdraft `json:"overdrafts"`
 	// Unrecorded holds the keys of restored debits that have no record, because the key was in use or had expired.
 	Unrecorded []string `json:"unrecorded"`
+	// Skipped holds the keys of restored legs that were not paid, because a retry has decided them and its record is gone.
+	Skipped []string `json:"skipped"`
+}
+
+// Append adds the warnings of other.
+func (w *RepairWarnings) Append(other RepairWarnings) {
+	w.Overdrafts, w.Unrecorded, w.Skipped = append(w.Overdrafts, other.Overdrafts...), append(w.Unrecorded, other.Unrecorded...), append(w.Skipped, other.Skipped...)
 }
 
 // Overdraft is the present state of an account that a repair has lowered, and whose Available amount is below both 0 and its floor.

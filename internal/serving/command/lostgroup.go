@@ -43,13 +43,18 @@ func (e *execution) restoreGroup(entry *channel.Entry) error {
 	return e.holdLegs(entry.Group, nil, groupProgress{restoredLegs: entry.Legs})
 }
 
-// restoreLeg debits leg and holds it at index in group, unless another request has debited it and was not refunded.
+// restoreLeg debits leg and holds it at index in group, unless another request has, or may have, debited it without a refund.
 func (e *execution) restoreLeg(group uint64, index int, leg *channel.Entry) error {
 	isAdopted, err := e.adoptDebit(newGroupRoute(group), leg)
 	if err == nil && !isAdopted {
 		record, found, findErr := e.findRecordOfEntry(leg)
 		if findErr != nil || found && !record.status.isDecline() {
 			return findErr
+		}
+		// A digest may stand for a retry's payment or for its decline. Either was final, and only paying again could contradict both.
+		if value, readErr := e.readValue(leg.Key); readErr != nil || value.isDigest {
+			e.putRepairNote(noteSkipped, leg.Key)
+			return readErr
 		}
 		err = e.forceDebit(newGroupRoute(group), leg)
 	}

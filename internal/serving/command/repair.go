@@ -273,6 +273,9 @@ func (e *execution) forceDebit(route paymentRoute, entry *channel.Entry) error {
 	keyTime, hasKeyTime := writeset.ParseKeyTime(entry.Key)
 	if err != nil || existing.kind != kindAbsent || existing.isDigest || hasKeyTime && keyTime < e.transaction.Horizons().Time {
 		e.putRepairNote(noteUnrecorded, entry.Key)
+		if existing.isDigest { // The destination has credited a leg that restoreLeg has skipped.
+			e.transaction.DeleteElement(e.newRepairNoteKey(noteSkipped, entry.Key))
+		}
 		return cmp.Or(err, e.putFeedStep(reservedDebit, entry))
 	}
 	record := e.newPaymentRecord(newEntryTerms(entry).append(nil, entry.Key), paymentSent)

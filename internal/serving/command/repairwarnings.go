@@ -8,8 +8,8 @@ import (
 	"example.com/cascade/internal/model/channel"
 )
 
-// A repair notes, in its own transaction, each account that it leaves overdrawn, and each debit without a record. Its later steps can
-// refund or credit that account, so the list reads each again. It has the notes of the last generation that has made any.
+// A repair notes, in its own transaction, each account that it leaves overdrawn, each debit without a record, and each leg that it skips
+// for a digest. Its later steps can refund or credit that account, so the list reads each again. It has the notes of the last generation that has made any.
 //
 //	note: prefixRepairNote, generation (8 bytes), noteKind, key -> nothing
 
@@ -18,6 +18,7 @@ type noteKind byte
 const (
 	noteOverdraft noteKind = iota
 	noteUnrecorded
+	noteSkipped
 )
 
 const (
@@ -26,9 +27,13 @@ const (
 	maxListedNoteCount = 256
 )
 
-func (e *execution) putRepairNote(kind noteKind, key []byte) {
+func (e *execution) newRepairNoteKey(kind noteKind, key []byte) []byte {
 	prefix := binary.BigEndian.AppendUint64([]byte{prefixRepairNote}, e.gtid.Epoch.Generation())
-	e.putElement(append(append(prefix, byte(kind)), key...), nil)
+	return append(append(prefix, byte(kind)), key...)
+}
+
+func (e *execution) putRepairNote(kind noteKind, key []byte) {
+	e.putElement(e.newRepairNoteKey(kind, key), nil)
 }
 
 // noteIfOverdrawn follows each posting by which a repair lowers the balance at key.
@@ -66,6 +71,8 @@ func NewRepairWarningsCall(cursor []byte) *Call {
 			case e.primary.isForeign(key): // The other side of a split has the note too.
 			case kind == noteUnrecorded:
 				page.Unrecorded = append(page.Unrecorded, string(key))
+			case kind == noteSkipped:
+				page.Skipped = append(page.Skipped, string(key))
 			default:
 				overdraft, isOverdrawn, findErr := e.findOverdraft(key)
 				if err = findErr; isOverdrawn {

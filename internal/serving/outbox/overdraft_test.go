@@ -13,7 +13,7 @@ import (
 func (c *cluster) listWarnings(index int) (warnings channel.RepairWarnings) {
 	for cursor, isDone := []byte(nil), false; !isDone; isDone = len(cursor) == 0 {
 		page := c.shards[index].commit(command.NewRepairWarningsCall(cursor)).Warnings
-		warnings.Overdrafts, warnings.Unrecorded = append(warnings.Overdrafts, page.Overdrafts...), append(warnings.Unrecorded, page.Unrecorded...)
+		warnings.Append(page.RepairWarnings)
 		cursor = page.Next
 	}
 	return warnings
