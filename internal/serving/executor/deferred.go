@@ -134,7 +134,7 @@ func (p *pipeline) executeDeferred() bool {
 		return false
 	}
 	p.releaseBackgroundKeys()
-	if len(p.queue) > 0 && p.now.Sub(p.deferred.lastExecutedAt) < deferredInterval {
+	if !p.queued.isEmpty() && p.now.Sub(p.deferred.lastExecutedAt) < deferredInterval {
 		return false
 	}
 	// Those that have waited for one large request's keys do not also wait for the next one's.

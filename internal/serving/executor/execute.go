@@ -16,25 +16,36 @@ import (
 
 // executeQueued executes some queued groups, and reports whether more could follow at once.
 func (p *pipeline) executeQueued() bool {
-	if p.overlay == nil || len(p.queue) == 0 {
+	if p.overlay == nil || p.queued.isEmpty() {
 		return false
 	}
-	p.overlay.trim(p.background.limitFloor(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt)))
+	floor := p.engine.AppliedSequence()
+	for _, queue := range []groupQueue{p.queued.channels, p.queued.requests} {
+		if len(queue) > 0 {
+			floor = min(floor, queue[0].prefetchedAt)
+		}
+	}
+	p.overlay.trim(p.background.limitFloor(floor))
 	p.deferred.scanCount++
-	for index, requestCount := 0, 0; p.overlay != nil && index < len(p.queue); {
+	hasMore := p.executeQueue(&p.queued.channels, maxStepChannelCost)
+	return p.executeQueue(&p.queued.requests, maxStepRequests) || hasMore
+}
+
+func (p *pipeline) executeQueue(queue *groupQueue, maxCost int) (hasMore bool) {
+	for index, cost := 0, 0; p.overlay != nil && index < len(*queue); {
 		// A group that waits for the disk holds back only the later ones of its stream.
-		if next := p.queue[index]; next.Stream.lastScan == p.deferred.scanCount || !next.collectDiskReads() {
+		if next := (*queue)[index]; next.Stream.lastScan == p.deferred.scanCount || !next.collectDiskReads() {
 			next.Stream.lastScan, index = p.deferred.scanCount, index+1
 			continue
 		}
-		if requestCount >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
+		if cost >= maxCost || p.transaction.Size() >= p.limits.frameSize {
 			return true
 		}
 		if !p.hasCapacity(p.limits.overlaySize) {
 			return false
 		}
-		group := p.removeQueued(index)
-		requestCount += group.Len()
+		group := queue.remove(index)
+		cost += group.getStepCost()
 		switch {
 		case group.Stream.IsSuspended(), group.FollowsRefusal():
 			p.returnOrRefuse(group, ReasonFollowsRefusal)
@@ -51,18 +62,6 @@ func (p *pipeline) executeQueued() bool {
 		}
 	}
 	return false
-}
-
-func (p *pipeline) removeQueued(index int) *Group {
-	group := p.queue[index]
-	copy(p.queue[1:], p.queue[:index])
-	p.queue[0] = nil
-	if len(p.queue) == 1 {
-		p.queue = p.queue[:0]
-	} else {
-		p.queue = p.queue[1:]
-	}
-	return group
 }
 
 // hasCapacity reports whether replication and storage are close enough behind.

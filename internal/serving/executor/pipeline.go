@@ -53,7 +53,7 @@ type pipeline struct {
 	// ledgerClockErr is set while an exhausted disk keeps that clock behind. It refuses writes, which would see the old time.
 	ledgerClockErr error
 
-	queue      []*Group
+	queued     groupQueues
 	deferred   deferredQueue
 	background backgroundRequest
 	holds      holdGuard
@@ -121,7 +121,7 @@ func (p *pipeline) step() (hasMore bool) {
 	}
 	p.delaysLargeRequests.Store(len(p.deferred.groups) > 0 || p.background.isActive())
 	p.monitor.needsApplied.Store(len(p.unresolved) > 0 ||
-		p.epoch != 0 && (p.overlay == nil || len(p.queue) > 0 || len(p.deferred.groups) > 0 || p.background.isActive()))
+		p.epoch != 0 && (p.overlay == nil || !p.queued.isEmpty() || len(p.deferred.groups) > 0 || p.background.isActive()))
 	if p.monitor.needsApplied.Load() {
 		p.monitor.applyRequested.Notify()
 	}
@@ -132,7 +132,7 @@ func (p *pipeline) step() (hasMore bool) {
 // the batches that this progress settles.
 func (p *pipeline) receive() {
 	p.inboxMutex.Lock()
-	p.queue = append(p.queue, p.inbox...)
+	p.queued.addLast(p.inbox)
 	clear(p.inbox)
 	p.inbox = p.inbox[:0]
 	p.inboxMutex.Unlock()
@@ -232,7 +232,7 @@ func (p *pipeline) loadOverlay() *overlay {
 	applied := min(p.engine.AppliedSequence(), p.last)
 	// A slightly lower floor keeps the prefetched values of the held groups valid.
 	floor := applied
-	for _, group := range p.queue {
+	for _, group := range p.queued.listAll() {
 		if group.prefetchedAt+maxReloadedCount >= applied {
 			floor = min(floor, group.prefetchedAt)
 		}
@@ -260,7 +260,7 @@ func (p *pipeline) dropOverlay() {
 	p.overlay, p.interpreter, p.transaction = nil, nil, newTransaction(p.engine, p.limits.missSize)
 	p.background.stop()
 	p.holds.stop()
-	p.queue = slices.Concat(p.open.groups, p.deferred.removeAll(), p.queue)
+	p.queued.addFirst(slices.Concat(p.open.groups, p.deferred.removeAll()))
 	p.open = new(batch)
 	p.metrics.overlaySize.Set(0)
 }
@@ -280,7 +280,7 @@ func (p *pipeline) getTimeout() time.Duration {
 	switch {
 	case len(p.open.groups) > 0:
 		return max(p.getSealDelay(), 1)
-	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork || p.holds.hasWork():
+	case !p.queued.isEmpty() || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame || p.progress.NeedsFork || p.holds.hasWork():
 		return timeoutCheckInterval
 	case p.needsLedgerClock():
 		return max(p.ledgerClockAt.Add(command.LedgerClockInterval).Sub(p.now), 1)

@@ -5,25 +5,30 @@ import (
 	"slices"
 )
 
-// refuseQueued returns the queue if another node is the primary, and otherwise
+// refuseQueued returns the queues if another node is the primary, and otherwise
 // refuses the groups that have been held for too long.
 func (p *pipeline) refuseQueued() {
+	p.refuseQueue(&p.queued.channels)
+	p.refuseQueue(&p.queued.requests)
+}
+
+func (p *pipeline) refuseQueue(queue *groupQueue) {
 	reason := ReasonNoPrimary
 	if p.overlay != nil && !p.progress.WithholdsReplies {
 		reason = ReasonOverload
 	}
 	hasOtherPrimary := p.epoch == 0 && !p.progress.PrimaryLost
-	for len(p.queue) > 0 && len(p.unresolved) == 0 {
-		group := p.queue[0]
+	for len(*queue) > 0 && len(p.unresolved) == 0 {
+		group := (*queue)[0]
 		switch {
 		case hasOtherPrimary && group.Stream.KnowsPeer(p.progress.Primary):
-			p.returnOrRefuse(p.removeQueued(0), reason)
+			p.returnOrRefuse(queue.remove(0), reason)
 		case p.overlay != nil && group.diskReads != nil:
 			return // It waits for its own reads, which a retry would repeat.
-		case p.now.Sub(group.submittedAt) >= p.limits.holdTimeout:
-			p.refuseInOrder(p.removeQueued(0), reason)
+		case p.now.Sub(group.submittedAt) >= p.limits.holdTimeout && (reason != ReasonOverload || !group.isChannelCall()):
+			p.refuseInOrder(queue.remove(0), reason)
 		case group.FollowsRefusal():
-			p.refuseInOrder(p.removeQueued(0), ReasonFollowsRefusal)
+			p.refuseInOrder(queue.remove(0), ReasonFollowsRefusal)
 		default:
 			return
 		}
@@ -140,7 +145,7 @@ func (p *pipeline) stop() {
 	p.receive()
 	p.abandonEpoch()
 	p.abandonUnresolved(math.MaxUint64)
-	for _, group := range p.queue {
+	for _, group := range p.queued.listAll() {
 		group.completeUnexecuted(ReasonNoPrimary)
 	}
 }

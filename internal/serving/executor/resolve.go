@@ -76,5 +76,6 @@ func (p *pipeline) abandonUnresolved(firstDiscarded gtid.Sequence) {
 		}
 		groups = append(groups, pending.groups...)
 	}
-	p.queue, p.unresolved = slices.Concat(groups, p.queue), nil
+	p.queued.addFirst(groups)
+	p.unresolved = nil
 }

@@ -1,0 +1,81 @@
+package executor
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/serving/command"
+)
+
+// saturate keeps the executor from executing anything more until the function that it returns is called.
+func (f *channelFixture) saturate() (resume func()) {
+	synctest.Wait()
+	limit := f.executor.limits.uncommittedSize
+	f.executor.limits.uncommittedSize = 0
+	return func() {
+		synctest.Wait()
+		f.executor.limits.uncommittedSize = limit
+		f.executor.monitor.wake.Notify()
+		synctest.Wait()
+	}
+}
+
+// submitCredits submits deliveryCount consecutive deliveries of entryCount credits of 1 to {b}a.
+func (f *channelFixture) submitCredits(deliveryCount, entryCount int) {
+	stream, position := NewOwnStream(), channel.Position{}
+	for range deliveryCount {
+		delivery := channel.Delivery{Header: channel.Header{ID: channel.ID{Source: 1}}, Previous: position}
+		for range entryCount {
+			credit := channel.Entry{Kind: channel.KindCredit, Amount: 1, Key: fmt.Appendf(nil, "{c}p%d", position.Number), From: []byte("{c}a"), To: []byte("{b}a")}
+			delivery.Entries, position = credit.Append(delivery.Entries), position.Advance(&credit, credit.Append(nil))
+		}
+		call, err := command.NewDeliveryCall(delivery)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		f.executor.SubmitCall(stream, call, func(err error) {
+			if err != nil {
+				f.t.Errorf("the delivery after number=%d has failed: %v", delivery.Previous.Number, err)
+			}
+		})
+	}
+}
+
+func TestDeliveryRunsBeforeQueuedRequests(t *testing.T) {
+	runWithChannels(t, func(f *channelFixture) {
+		resume := f.saturate()
+		read := f.newClient().submit("GET {b}a")
+		f.submitCredits(2, 1)
+		resume()
+		f.Commit()
+		read.expectReplies("102")
+	})
+}
+
+func TestOverloadRefusesRequestsAndNoDelivery(t *testing.T) {
+	runWithChannels(t, func(f *channelFixture) {
+		resume := f.saturate()
+		f.submitCredits(1, 1)
+		refused := f.newClient().submit("GET {b}a")
+		f.advanceClock(2 * defaultLimits.holdTimeout)
+		refused.expectReplies("-overload")
+		resume()
+		read := f.newClient().submit("GET {b}a")
+		f.Commit()
+		f.Confirm()
+		read.expectReplies("101")
+	})
+}
+
+func TestBacklogOfDeliveriesStopsNoClient(t *testing.T) {
+	runWithChannels(t, func(f *channelFixture) {
+		resume := f.saturate()
+		f.submitCredits(3, maxStepChannelCost/2)
+		read := f.newClient().submit("GET {b}a")
+		resume()
+		f.Commit()
+		read.expectReplies(fmt.Sprint(100 + maxStepChannelCost))
+	})
+}
