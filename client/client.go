@@ -72,6 +72,8 @@ type Client struct {
 
 	// shards maps the index of each shard that has been used to its *shard.
 	shards sync.Map
+	// transactionThrottle paces the pending transactions, whose replies do not name the shard that they wait for.
+	transactionThrottle retryThrottle
 
 	mutex              sync.Mutex
 	replicaConnections map[string]*connection // By address.

@@ -28,6 +28,8 @@ type request struct {
 	sizeErr error
 	// pendingErr is set if the call has ended while reply was "pending".
 	pendingErr error
+	// answeredAt is when the last attempt has ended, if reply is "pending".
+	answeredAt time.Time
 }
 
 // addCommand appends command, and routes the request by its key, which is command[1].

@@ -12,7 +12,7 @@ import (
 )
 
 // The time between two attempts of a pending payment is about half of its age, within these bounds.
-// A node answers at once while a channel is stalled, so nothing else paces the payments to a dead shard.
+// A node answers at once while a channel is stalled. A retryThrottle then skips most attempts.
 const (
 	pendingRetryInterval    = 100 * time.Millisecond
 	maxPendingRetryInterval = 5 * time.Second
@@ -28,7 +28,7 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 	var pendingIndexes []int
 	for index := range requests {
 		if requests[index].isPending() {
-			pendingIndexes = append(pendingIndexes, index)
+			pendingIndexes, requests[index].answeredAt = append(pendingIndexes, index), time.Now()
 		}
 	}
 	for startedAt := sentAt; len(pendingIndexes) > 0; {
@@ -40,20 +40,45 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 			}
 			break
 		}
-		repetitions := make([]request, len(pendingIndexes))
-		for offset, index := range pendingIndexes {
-			repetitions[offset].addCommand(buildCommand(index))
-		}
-		sentAt = time.Now()
-		c.executeUntil(ctx, deadline, repetitions)
-		for offset, index := range pendingIndexes {
-			if requests[index].takeResult(&repetitions[offset]); routing.IsOverload(repetitions[offset].Reply) {
-				sentAt = time.Now().Add(timeouts.Default.CreditTimeout) // The refusal has skipped the node's wait for the credit.
-			}
+		// Once one of a batch has its result, the others follow without another pause.
+		for skipped, hasResult := slices.Clone(pendingIndexes), true; len(skipped) > 0 && hasResult; {
+			var admitted []int
+			skipped = slices.DeleteFunc(skipped, func(index int) bool {
+				isAdmitted := c.getRetryThrottle(buildCommand(index)).admit(time.Now(), requests[index].answeredAt)
+				if isAdmitted {
+					admitted = append(admitted, index)
+				}
+				return isAdmitted
+			})
+			sentAt, hasResult = c.repeatPayments(ctx, deadline, requests, admitted, buildCommand)
 		}
 		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !requests[index].isPending() })
 	}
 	return requests
+}
+
+// repeatPayments repeats the requests at indexes. It returns when the pause before their next attempt begins, and whether one is no longer pending.
+func (c *Client) repeatPayments(ctx context.Context, deadline time.Time, requests []request, indexes []int, buildCommand func(index int) []string) (pausedAt time.Time, hasResult bool) {
+	if pausedAt = time.Now(); len(indexes) == 0 {
+		return pausedAt, false
+	}
+	repetitions, throttles := make([]request, len(indexes)), make([]*retryThrottle, len(indexes))
+	for offset, index := range indexes {
+		command := buildCommand(index)
+		repetitions[offset].addCommand(command)
+		throttles[offset] = c.getRetryThrottle(command)
+	}
+	c.executeUntil(ctx, deadline, repetitions)
+	now := time.Now()
+	for offset, index := range indexes {
+		repeated := &requests[index]
+		if repeated.takeResult(&repetitions[offset]); routing.IsOverload(repetitions[offset].Reply) {
+			pausedAt = now.Add(timeouts.Default.CreditTimeout) // The refusal has skipped the node's wait for the credit.
+		}
+		throttles[offset].recordReply(now, repeated.isPending())
+		repeated.answeredAt, hasResult = now, hasResult || !repeated.isPending()
+	}
+	return pausedAt, hasResult
 }
 
 // sleep returns early if ctx ends or the client is closed.

@@ -28,6 +28,8 @@ type shard struct {
 	getStreams  func() []*routing.Stream
 	idleStreams chan *routing.Stream
 	hasStreams  atomic.Bool
+	// creditThrottle paces the pending payments to the shard.
+	creditThrottle retryThrottle
 
 	mutex    sync.Mutex
 	failures map[string]failure // By address.
