@@ -25,6 +25,8 @@ const (
 	phaseSecondSync
 	phaseAckLink
 	phaseCommit
+	// phaseChannel is 0 within a shard.
+	phaseChannel
 	phaseReplyLink
 	phaseGatewayReply
 	phaseClientReceive
@@ -36,7 +38,7 @@ const (
 var phaseNames = [phaseCount]string{
 	"generator: schedule to send", "client library to gateway", "queue for the primary", "earlier attempts (failover)", "link to the primary, read and parse",
 	"executor's queue and execution", "wait for the frame", "ship and link to the voter", "voter: wait for the sync", "write and first fsync", "second fsync",
-	"acknowledgement and link", "commit and release", "reply and link", "gateway's reply", "gateway to application", "last attempt, untraced",
+	"acknowledgement and link", "commit and release", "other shards: credit and settlement", "reply and link", "gateway's reply", "gateway to application", "last attempt, untraced",
 }
 
 // path is what one payment went through. Times are in microseconds.
@@ -96,11 +98,12 @@ func (p *path) addCommit(records []record, sent, replied int64) bool {
 	framesSynced := findLast(records, tracepoint.FramesSynced, ack.detail, synced).at
 	syncStarted := findLast(records, tracepoint.SyncStarted, ack.detail, framesSynced).at
 	frameReceived := findLast(records, tracepoint.FrameReceived, ack.detail, syncStarted).at
-	if min(submitted, frameReceived) == 0 || released.at-submitted > replied-sent || synced-frameReceived > ack.at-sealed {
+	decided := max(released.at, findFirst(records, tracepoint.Decided, primary, released.at).at)
+	if min(submitted, frameReceived) == 0 || decided-submitted > replied-sent || synced-frameReceived > ack.at-sealed {
 		return false
 	}
 	p.primary, p.voter = primary, ack.detail
-	p.setPhases(phaseRequestLink, sent, submitted, executed, sealed, frameReceived, syncStarted, framesSynced, synced, ack.at, released.at, replied)
+	p.setPhases(phaseRequestLink, sent, submitted, executed, sealed, frameReceived, syncStarted, framesSynced, synced, ack.at, released.at, decided, replied)
 	for _, r := range records {
 		if r.point == tracepoint.Acknowledged && r.source == primary && r.at >= sealed {
 			p.ackDelays = append(p.ackDelays, r.at-sealed)

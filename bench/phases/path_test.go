@@ -20,7 +20,7 @@ func writePayments(t *testing.T, slowPhase phase) (directory string) {
 		{"client", tracepoint.FirstSent, ""}, {"client", tracepoint.LastSent, ""},
 		{"primary", tracepoint.Submitted, ""}, {"primary", tracepoint.Executed, ""}, {"primary", tracepoint.Sealed, ""},
 		{"voter", tracepoint.FrameReceived, ""}, {"voter", tracepoint.SyncStarted, ""}, {"voter", tracepoint.FramesSynced, ""}, {"voter", tracepoint.SealSynced, ""},
-		{"primary", tracepoint.Acknowledged, "voter"}, {"primary", tracepoint.Released, ""},
+		{"primary", tracepoint.Acknowledged, "voter"}, {"primary", tracepoint.Released, ""}, {"primary", tracepoint.Decided, ""},
 		{"client", tracepoint.ReplyReceived, ""}, {"client", tracepoint.GatewayReplied, ""}, {"client", tracepoint.Completed, ""},
 	}
 	offsets, files := map[string]int{"primary": 30_000, "voter": -20_000}, map[string]string{}
@@ -36,6 +36,11 @@ func writePayments(t *testing.T, slowPhase phase) (directory string) {
 			}
 		}
 	}
+	return writeFiles(t, files)
+}
+
+// writeFiles writes the trace of each source.
+func writeFiles(t *testing.T, files map[string]string) (directory string) {
 	directory = t.TempDir()
 	for source, text := range files {
 		if err := os.WriteFile(filepath.Join(directory, source+".1.csv"), []byte(text), 0o600); err != nil {

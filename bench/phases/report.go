@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,7 @@ func writeReport(output io.Writer, t *trace, minTime int64, listsLate bool) erro
 	printf := func(format string, arguments ...any) { fmt.Fprintf(&text, format+"\n", arguments...) }
 	printf("%d sampled payments, %d late (%.3f%%)", len(paths), len(late), 100*float64(len(late))/float64(len(paths)))
 	printPhases(printf, paths, late)
+	printEntryPhases(printf, t, minTime)
 	printAcknowledgements(printf, paths)
 	printMachines(printf, paths)
 	printFailovers(printf, t.events, minTime)
@@ -60,7 +62,7 @@ func computeMeanMs(microseconds []int64) (mean float64) {
 	return mean
 }
 
-func collect(paths []path, getValue func(*path) int64) (values []int64) {
+func collect[P any](paths []P, getValue func(*P) int64) (values []int64) {
 	for index := range paths {
 		values = append(values, getValue(&paths[index]))
 	}
@@ -72,9 +74,11 @@ func printPhases(printf printFunction, paths, late []path) {
 	for _, p := range late {
 		lateCounts[p.getSlowestPhase()]++
 	}
-	printf("\nPHASE\t%s\tMEAN IF LATE\tSLOWEST IN %% OF LATE", distributionHeader)
+	slowest := slices.SortedFunc(slices.Values(paths), func(a, b path) int { return cmp.Compare(a.total, b.total) })[len(paths)*99/100:]
+	printf("\nPHASE\t%s\tMEAN IN SLOWEST 1%%\tMEAN IF LATE\tSLOWEST IN %% OF LATE", distributionHeader)
 	printRow := func(name string, lateCount int, getValue func(*path) int64) {
-		printf("%s\t%s\t%.1f\t%.1f", name, formatDistribution(collect(paths, getValue)), computeMeanMs(collect(late, getValue)), 100*float64(lateCount)/float64(max(len(late), 1)))
+		printf("%s\t%s\t%.1f\t%.1f\t%.1f", name, formatDistribution(collect(paths, getValue)), computeMeanMs(collect(slowest, getValue)),
+			computeMeanMs(collect(late, getValue)), 100*float64(lateCount)/float64(max(len(late), 1)))
 	}
 	for index, name := range phaseNames {
 		printRow(name, lateCounts[index], func(p *path) int64 { return p.phases[index] })

@@ -32,11 +32,12 @@ type record struct {
 // trace holds each list of records in order of time.
 type trace struct {
 	payments map[paymentKey][]record
+	entries  map[entryKey][]record
 	events   []record
 }
 
 func readTrace(directory string) (*trace, error) {
-	t := &trace{payments: map[paymentKey][]record{}}
+	t := &trace{payments: map[paymentKey][]record{}, entries: map[entryKey][]record{}}
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -50,6 +51,9 @@ func readTrace(directory string) (*trace, error) {
 	})
 	compareTimes := func(a, b record) int { return cmp.Compare(a.at, b.at) }
 	for _, records := range t.payments {
+		slices.SortStableFunc(records, compareTimes)
+	}
+	for _, records := range t.entries {
 		slices.SortStableFunc(records, compareTimes)
 	}
 	slices.SortStableFunc(t.events, compareTimes)
@@ -82,6 +86,8 @@ func (t *trace) readFile(path, source string) error {
 		}
 		if r := (record{paymentKey{shard, sequence}, tracepoint.Point(fields[2]), at, source, fields[4]}); r.point == tracepoint.Event {
 			t.events = append(t.events, r)
+		} else if key := (entryKey{r.paymentKey, r.detail}); strings.HasPrefix(string(r.point), tracepoint.ChannelPrefix) {
+			t.entries[key] = append(t.entries[key], r)
 		} else {
 			t.payments[r.paymentKey] = append(t.payments[r.paymentKey], r)
 		}

@@ -38,9 +38,11 @@ const (
 	FramesSynced    Point = "frames_synced"
 	SealSynced      Point = "seal_synced"
 	// Acknowledged has the voter's ID as its detail.
-	Acknowledged   Point = "acknowledged"
-	Committed      Point = "committed"
-	Released       Point = "released"
+	Acknowledged Point = "acknowledged"
+	Committed    Point = "committed"
+	Released     Point = "released"
+	// Decided is the final reply of a payment to another shard, after the ChannelPoints of its entries.
+	Decided        Point = "decided"
 	ReplyReceived  Point = "reply_received"
 	GatewayReplied Point = "gateway_replied"
 	Completed      Point = "completed"
@@ -94,17 +96,23 @@ func Record[S ~uint64](point Point, shard int, sequence S, at time.Time, detail 
 
 // RecordRange records the sampled sequences in (after, last] of the node's shard. A zero time means the present.
 func RecordRange[S ~uint64](point Point, after, last S, at time.Time, detail string) {
-	const maxSampleCount = 256 // A range from a node's start or catch-up has no waiting payments at its beginning.
 	o := current.Load()
-	if o == nil || last/SampleInterval <= after/SampleInterval {
+	if o == nil || !hasSample(after, last) {
 		return
 	}
 	if at.IsZero() {
 		at = time.Now()
 	}
+	recordSamples(point, o.shard, after, last, at, detail)
+}
+
+func hasSample[S ~uint64](after, last S) bool { return last/SampleInterval > after/SampleInterval }
+
+func recordSamples[S ~uint64](point Point, shard int, after, last S, at time.Time, detail string) {
+	const maxSampleCount = 256 // A range from a node's start or catch-up has no waiting payments at its beginning.
 	end := last / SampleInterval
 	for index := end - min(end-after/SampleInterval, maxSampleCount) + 1; index <= end; index++ {
-		Record(point, o.shard, index*SampleInterval, at, detail)
+		Record(point, shard, index*SampleInterval, at, detail)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/hashslot"
@@ -55,6 +56,7 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		}
 		if head.Applied != stored.Applied {
 			head.Confirmed = max(head.Confirmed, delivery.Settled)
+			tracepoint.RecordEntries(tracepoint.CreditExecuted, delivery.Source, delivery.Destination, stored.Applied.Number, head.Applied.Number)
 		}
 		if head != stored {
 			e.putInbound(&head)
@@ -74,6 +76,7 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 	if size != len(delivery.Entries) || len(call.keys) > channel.MaxDeliveryCount {
 		return nil, channel.ErrMalformed
 	}
+	tracepoint.RecordEntries(tracepoint.DeliveryReceived, delivery.Source, delivery.Destination, delivery.Previous.Number, delivery.Previous.Number+uint64(len(call.keys)))
 	return call, nil
 }
 
@@ -85,6 +88,7 @@ func (c *Call) GetReceipt(header channel.Header, err error) channel.Receipt {
 	if err != nil {
 		return header.Refuse(err.Error())
 	}
+	tracepoint.RecordEntries(tracepoint.CreditCommitted, header.Source, header.Destination, header.Settled, c.channelResult.Receipt.Applied.Number)
 	return c.channelResult.Receipt
 }
 

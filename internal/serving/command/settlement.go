@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/channel"
 )
 
@@ -32,6 +33,7 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 			head.isDestinationFull = receipt.IsDiskFull
 			err = e.settleReceipt(&head.Outbound, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
 		}
+		tracepoint.RecordEntries(tracepoint.SettlementExecuted, receipt.Source, receipt.Destination, receipt.Settled, head.Settled.Number)
 		result.Heads, result.CededSlots = append(result.Heads, head.Outbound), e.primary.getSplits().cededSlots
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/emulation"
@@ -160,6 +161,11 @@ func (g *Generator) measurePayment(ctx context.Context, index uint64) {
 	times := timing{scheduled: g.schedule.getOffset(index), sent: time.Since(g.start)}
 	receipt, err := g.pay(ctx, &p)
 	times.completed = time.Since(g.start)
+	if token := receipt.Token; err == nil && !p.isRefused && !p.isDuplicate && times.scheduled >= 0 && tracepoint.IsSampled(token.Sequence) {
+		tracepoint.Record(tracepoint.Completed, token.Shard, token.Sequence, time.Now(), "")
+		tracepoint.Record(tracepoint.Scheduled, token.Shard, token.Sequence, g.start.Add(times.scheduled), "")
+		tracepoint.Record(tracepoint.ClientSent, token.Shard, token.Sequence, g.start.Add(times.sent), "")
+	}
 	g.recorder.record(index, &p, times, receipt, err)
 }
 
