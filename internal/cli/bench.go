@@ -46,6 +46,9 @@ Scenarios:
   overload  1,000/s while another account offers twice its capacity; needs
             accounts, as in a dev cluster with --secure
 
+"cascade bench many-shards" times each payment by itself, with fee legs and refusals,
+from any number of machines.
+
 Faults need a dev cluster, or --start. With --start, run the same command on every
 machine, adding --host: it starts that machine's processes and injects their faults.`
 
@@ -194,7 +197,7 @@ func (c *benchCommand) listVoterHosts() (hosts []string) {
 }
 
 // resolveCluster finds the controllers, and the supervisor of a dev cluster.
-func (c *benchCommand) resolveCluster() error {
+func (c *benchCommand) resolveCluster() (err error) {
 	hasControllers := c.admin.directory != "" || len(c.admin.controllers) > 0
 	if hasControllers || len(c.options.Client.Addresses) == 0 {
 		urls, httpClient, err := c.admin.resolveControllers()
@@ -203,27 +206,30 @@ func (c *benchCommand) resolveCluster() error {
 		}
 		c.options.Admin = adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
 	}
-	if c.admin.directory != "" {
-		cluster, err := devcluster.Attach(c.admin.directory)
-		if err != nil && !errors.Is(err, devcluster.ErrNotRunning) {
-			return err
-		}
-		if c.devCluster = cluster; cluster != nil {
-			c.churn.Injector = cluster
-		}
-		if c.churn.Config, err = c.admin.loadCluster(); err != nil {
-			return err
-		}
-	}
-	if c.zone == "" {
-		return nil
+	if c.devCluster, err = attachChurn(c.admin, &c.churn); err != nil || c.zone == "" {
+		return err
 	}
 	if c.devCluster == nil {
 		return fmt.Errorf("--zone=%s needs the --dir of a running dev cluster", c.zone)
 	}
-	dial, err := c.devCluster.NewZoneDialer(c.zone)
-	c.options.Client.Dial = dial
+	c.options.Client.Dial, err = c.devCluster.NewZoneDialer(c.zone)
 	return err
+}
+
+// attachChurn gives churn the cluster file of --dir, if any, and returns the dev cluster that runs there, or nil.
+func attachChurn(admin *adminFlags, churn *bench.Churn) (*devcluster.Cluster, error) {
+	if admin.directory == "" {
+		return nil, nil
+	}
+	cluster, err := devcluster.Attach(admin.directory)
+	if err != nil && !errors.Is(err, devcluster.ErrNotRunning) {
+		return nil, err
+	}
+	if cluster != nil {
+		churn.Injector = cluster
+	}
+	churn.Config, err = admin.loadCluster()
+	return cluster, err
 }
 
 // applyScenario fills in the defaults that depend on the scenario.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/base/tracepoint"
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/bench/load"
 	"example.com/cascade/internal/devtools/bench/manyshards"
@@ -33,6 +34,8 @@ const manyShardsExamples = `  cascade bench many-shards --dir D --rate 10000
 type manyShardsCommand struct {
 	client     *clientFlags
 	options    manyshards.Options
+	churn      bench.Churn
+	faultKinds []string
 	reportPath string
 }
 
@@ -69,6 +72,10 @@ func newManyShardsCommand() *cobra.Command {
 	flags.Float64Var(&options.OverloadRate, "overload-rate", 0, "rate that replaces --rate for a part of the run")
 	flags.DurationVar(&options.OverloadAfter, "overload-after", 5*time.Second, "measured time before --overload-rate")
 	flags.DurationVar(&options.OverloadDuration, "overload-duration", 10*time.Second, "time at --overload-rate")
+	flags.DurationVar(&c.churn.ReparentInterval, "reparent-interval", 0, "time between each generator's re-parents (default: none)")
+	flags.IntVar(&c.churn.SwitchoverCount, "switchovers", 0, "`number` of switchovers")
+	flags.IntVar(&c.churn.FaultCount, "faults", 0, "`number` of faults; they need a dev cluster, or machines that run bench churn --host with the same --seed, --start, --duration and events")
+	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("`kinds` of faults (default %v)", bench.FaultKinds))
 	flags.IntVar(&c.client.client.ConnectionCount, "connections", 2, "connections per primary")
 	flags.DurationVar(&options.Tick, "tick", 500*time.Microsecond, "time between two sends of the payments that are due")
 	flags.IntVar(&options.MaxInFlightCount, "max-in-flight", 500_000, "payments that may wait at once; further ones fail as unsent")
@@ -80,7 +87,7 @@ func newManyShardsCommand() *cobra.Command {
 func (c *manyShardsCommand) run(command *cobra.Command) error {
 	defer load.ReduceGarbageCollection()()
 	ctx := command.Context()
-	if err := errors.Join(c.client.resolveOptions(ctx), tracepoint.StartClient()); err != nil {
+	if err := errors.Join(c.client.resolveOptions(ctx), c.resolveChurn(), tracepoint.StartClient()); err != nil {
 		return err
 	}
 	c.options.Client, c.options.Log = c.client.client, command.ErrOrStderr()
@@ -101,6 +108,26 @@ func (c *manyShardsCommand) run(command *cobra.Command) error {
 		err = fmt.Errorf("check: %w", err)
 	}
 	return errors.Join(err, writeManyShardsReport(command, report, c.reportPath, c.client.admin.isJSON))
+}
+
+// resolveChurn leaves a run without disruptions independent of the controllers.
+func (c *manyShardsCommand) resolveChurn() error {
+	if c.churn.ReparentInterval <= 0 && c.churn.SwitchoverCount <= 0 && c.churn.FaultCount <= 0 {
+		return nil
+	}
+	for _, kind := range c.faultKinds {
+		c.churn.FaultKinds = append(c.churn.FaultKinds, bench.EventKind(kind))
+	}
+	if len(c.faultKinds) == 0 {
+		c.churn.FaultKinds = bench.FaultKinds
+	}
+	urls, httpClient, err := c.client.admin.resolveControllers()
+	if err != nil {
+		return err
+	}
+	c.options.Churn, c.options.Admin = &c.churn, adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
+	_, err = attachChurn(c.client.admin, &c.churn)
+	return err
 }
 
 func writeManyShardsReport(command *cobra.Command, report *manyshards.Report, path string, isJSON bool) error {

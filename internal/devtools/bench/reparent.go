@@ -68,7 +68,7 @@ func newReparenter(bench *Bench, monitor *monitor) *reparenter {
 
 // run re-parents until the recorder's schedule or ctx ends, and then returns
 // every moved node to the planner.
-func (r *reparenter) run(ctx context.Context, recorder *load.Recorder, interval time.Duration) {
+func (r *reparenter) run(ctx context.Context, recorder Marker, interval time.Duration) {
 	var group sync.WaitGroup
 	for next := recorder.Start(); next.Before(recorder.End()) && sleepUntil(ctx, next); next = next.Add(interval) {
 		if move, found := r.claimMove(); found {

@@ -16,6 +16,7 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/emulation"
 )
@@ -35,18 +36,22 @@ type Options struct {
 	MaxInFlightCount int
 	// BarrierTimeout limits each wait for the other generators, and the time to settle failed payments.
 	BarrierTimeout time.Duration
+	// Churn, unless nil, disrupts the cluster through Admin. Without Start, its faults need an Injector.
+	Churn *bench.Churn
+	Admin *adminapi.Client
 	// Log receives progress lines.
 	Log io.Writer
 }
 
 // Generator sends one share of a plan's payments. Call Run, then Check, then Close.
 type Generator struct {
-	options  Options
-	client   *client.Client
-	workload *workload
-	schedule schedule
-	start    time.Time
-	recorder *recorder
+	options   Options
+	client    *client.Client
+	workload  *workload
+	schedule  schedule
+	start     time.Time
+	recorder  *recorder
+	disruptor *bench.Disruptor // Nil without Options.Churn.
 }
 
 var errUnsent = errors.New("too many payments are in flight")
@@ -81,6 +86,11 @@ func (g *Generator) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	g.schedule = plan.newSchedule()
+	if g.options.Churn != nil {
+		if g.disruptor, err = g.prepareChurn(ctx); err != nil {
+			return err
+		}
+	}
 	if err := g.openAccounts(ctx); err != nil {
 		return fmt.Errorf("open accounts: %w", err)
 	}
@@ -111,15 +121,37 @@ func (g *Generator) logf(format string, arguments ...any) {
 	_, _ = fmt.Fprintf(g.options.Log, format+"\n", arguments...)
 }
 
-// Run sends each payment when it is due, on a goroutine that has no other, and returns once all have a result or have failed.
+// Run returns once every payment has a result or has failed, and every disruption is undone.
 func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	g.logf("measurement starts at %s (Unix time %.3f)", g.start.UTC().Format(time.RFC3339Nano), float64(g.start.UnixMilli())/1000)
-	g.recorder = newRecorder(g.workload, g.options.Index, g.start)
+	g.recorder = newRecorder(g.workload, g.options.Index, g.start, g.disruptor != nil && g.options.Churn.ReparentInterval > 0)
+	var churn errgroup.Group
+	var disruptions []bench.Disruption
+	var moves bench.Reparents
+	if g.disruptor != nil {
+		churn.Go(func() (err error) {
+			disruptions, moves, err = g.disruptor.Run(ctx, g.recorder)
+			return err
+		})
+	}
+	workerCount := g.sendPayments(ctx)
+	err, report := churn.Wait(), g.recorder.report
+	g.recorder.finish()
+	report.Generators[0].MaxInFlightCount, report.Disruptions = workerCount, disruptions
+	report.Reparents.Refusals, report.Reparents.Failures = moves.Refusals, moves.Failures
+	for _, count := range moves.CountByRole {
+		report.Reparents.SucceededCount += count
+	}
+	return report, cmp.Or(ctx.Err(), err)
+}
+
+// sendPayments sends each payment when it is due, on a worker that has no other.
+func (g *Generator) sendPayments(ctx context.Context) (workerCount int) {
 	// Every call would lock the Done channel of a shared context.
 	defer context.AfterFunc(ctx, g.Close)()
 	callCtx := context.WithoutCancel(ctx)
 	// Workers are reused, because a new goroutine would grow its stack for each payment.
-	idleWorkers, workerCount := make(chan uint64), 0
+	idleWorkers := make(chan uint64)
 	var workers sync.WaitGroup
 	wakeup.Sleep(ctx, time.Until(g.start.Add(-g.options.Warmup)))
 	var now time.Duration
@@ -152,8 +184,7 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	}
 	close(idleWorkers)
 	workers.Wait()
-	g.recorder.report.Generators[0].MaxInFlightCount = workerCount
-	return g.recorder.report, ctx.Err()
+	return workerCount
 }
 
 func (g *Generator) measurePayment(ctx context.Context, index uint64) {

@@ -30,6 +30,39 @@ type Report struct {
 	FailureExamples map[string]string `json:"failure_examples"`
 	// Epochs holds, by shard and epoch, when the first token of that epoch arrived.
 	Epochs map[int]map[uint64]time.Duration `json:"epochs_ns"`
+	// LongestGaps is by payer shard.
+	LongestGaps map[int]Gap        `json:"longest_gaps"`
+	Disruptions []bench.Disruption `json:"disruptions,omitempty"`
+	Reparents   Reparents          `json:"reparents"`
+}
+
+// Gap is a period in which a generator got no final result from a shard.
+type Gap struct {
+	Offset   time.Duration `json:"offset_ns"`
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// Reparents describes the re-parents, and the payments of the generators that have requested them.
+type Reparents struct {
+	SucceededCount int `json:"succeeded"`
+	// Refusals and Failures are those of bench.Reparents.
+	Refusals []string `json:"refusals,omitempty"`
+	Failures []string `json:"failures,omitempty"`
+	// During and Without have the payments that did and did not overlap one, by their scheduled second.
+	During  Tallies[int] `json:"during"`
+	Without Tallies[int] `json:"without"`
+	// LongestGaps has the longest that overlapped one, by the second of its start.
+	LongestGaps map[int]time.Duration `json:"longest_gaps_ns"`
+}
+
+func (r *Reparents) add(other *Reparents) {
+	r.SucceededCount += other.SucceededCount
+	r.Refusals, r.Failures = append(r.Refusals, other.Refusals...), append(r.Failures, other.Failures...)
+	r.During.add(other.During)
+	r.Without.add(other.Without)
+	for second, duration := range other.LongestGaps {
+		r.LongestGaps[second] = max(r.LongestGaps[second], duration)
+	}
 }
 
 // GeneratorSummary describes one generator.
@@ -48,6 +81,13 @@ func newReport(plan Plan, start time.Time) *Report {
 	return &Report{
 		Plan: plan, Start: start, ByKind: Tallies[string]{}, ByShard: Tallies[int]{}, Watched: Tallies[int]{}, Unwatched: Tallies[int]{},
 		CompletedCounts: map[int]int64{}, FailedCounts: map[string]int64{}, FailureExamples: map[string]string{}, Epochs: map[int]map[uint64]time.Duration{},
+		LongestGaps: map[int]Gap{}, Reparents: Reparents{During: Tallies[int]{}, Without: Tallies[int]{}, LongestGaps: map[int]time.Duration{}},
+	}
+}
+
+func (r *Report) observeGap(shard int, gap Gap) {
+	if gap.Duration > r.LongestGaps[shard].Duration {
+		r.LongestGaps[shard] = gap
 	}
 }
 
@@ -100,6 +140,11 @@ func (r *Report) add(other *Report) {
 	for cause, count := range other.FailedCounts {
 		r.FailedCounts[cause] += count
 	}
+	for shard, gap := range other.LongestGaps {
+		r.observeGap(shard, gap)
+	}
+	r.Disruptions = append(r.Disruptions, other.Disruptions...)
+	r.Reparents.add(&other.Reparents)
 	maps.Copy(r.FailureExamples, other.FailureExamples)
 	for shard, epochs := range other.Epochs {
 		for epoch, offset := range epochs {
@@ -127,20 +172,7 @@ func (r *Report) VerifyCheck() (err error) {
 	return err
 }
 
-// listPrimaryChanges returns, in order of time, an event for each new epoch that first appeared after the warm-up.
-func (r *Report) listPrimaryChanges() (changes []bench.Event) {
-	for shard, epochs := range r.Epochs {
-		for _, epoch := range slices.Sorted(maps.Keys(epochs))[1:] {
-			if offset := epochs[epoch]; offset >= 0 {
-				changes = append(changes, bench.Event{Kind: bench.EventUnplanned, Shard: shard, NewEpoch: epoch, Time: r.Start.Add(offset)})
-			}
-		}
-	}
-	slices.SortFunc(changes, func(a, b bench.Event) int { return a.Time.Compare(b.Time) })
-	return changes
-}
-
 // getSecond returns the payments that were scheduled in a second.
 func (r *Report) getSecond(second int) *Tally {
-	return Tallies[int]{0: cmp.Or(r.Watched[second], new(Tally)), 1: cmp.Or(r.Unwatched[second], new(Tally))}.computeTotal()
+	return Tallies[int]{0: r.Watched[second], 1: r.Unwatched[second]}.computeTotal()
 }

@@ -68,7 +68,11 @@ func (t *Tally) record(latency time.Duration, hasFailed bool) {
 	}
 }
 
+// add takes nil for no payments.
 func (t *Tally) add(other *Tally) {
+	if other == nil {
+		return
+	}
 	t.OfferedCount += other.OfferedCount
 	t.FailedCount += other.FailedCount
 	t.LateCount += other.LateCount

@@ -61,12 +61,41 @@ func (r *Report) printSummary(printf printer) {
 	if r.Plan.OverloadRate > 0 {
 		printf("%s", r.summarizeOverload())
 	}
-	var descriptions []string
-	for _, change := range r.listPrimaryChanges() {
-		descriptions = append(descriptions, fmt.Sprintf("shard %d at %.1f s", change.Shard, change.Time.Sub(r.Start).Seconds()))
+	r.printChurn(printf)
+}
+
+func formatList(descriptions []string) string {
+	const maxListedCount = 12
+	if len(descriptions) > maxListedCount {
+		descriptions = append(descriptions[:maxListedCount:maxListedCount], "...")
 	}
-	const maxListedCount = 20
-	printf("changes of primary: %d %q", len(descriptions), descriptions[:min(len(descriptions), maxListedCount)])
+	return "[" + strings.Join(descriptions, ", ") + "]"
+}
+
+func (r *Report) printChurn(printf printer) {
+	for _, d := range r.Disruptions {
+		printf("%s", strings.Join(strings.Fields(fmt.Sprintf("%s at %.1f s: shard %d %s %s %s", d.Kind, d.Time.Sub(r.Start).Seconds(), d.Shard, d.Target, d.Detail, d.Err)), " "))
+	}
+	var changes, gaps []string
+	for _, change := range r.listUnplannedChanges() {
+		changes = append(changes, fmt.Sprintf("shard %d at %.1f s", change.shard, change.offset.Seconds()))
+	}
+	printf("changes of primary: %d, of which %d unplanned %s", len(r.listPrimaryChanges()), len(changes), formatList(changes))
+	shards := slices.SortedFunc(maps.Keys(r.LongestGaps), func(a, b int) int { return cmp.Compare(r.LongestGaps[b].Duration, r.LongestGaps[a].Duration) })
+	for _, shard := range shards {
+		gaps = append(gaps, fmt.Sprintf("%d ms on shard %d at %.1f s", r.LongestGaps[shard].Duration.Milliseconds(), shard, r.LongestGaps[shard].Offset.Seconds()))
+	}
+	if len(shards) > 0 {
+		printf("longest write gap of a shard: median %d ms %s", r.LongestGaps[shards[len(shards)/2]].Duration.Milliseconds(), formatList(gaps))
+	}
+	if moves := r.Reparents; len(moves.During)+len(moves.Without) > 0 {
+		summary := r.summarizeReparents()
+		printf("re-parents: %d succeeded, %d refused as invalid, %d failed; p99 %.2f ms during, %.2f ms without; longest write gap during one %.0f ms",
+			moves.SucceededCount, len(moves.Refusals), len(moves.Failures), summary.during.Latency.GetPercentileMs(99), summary.without.Latency.GetPercentileMs(99), summary.longestGapMs)
+		for _, reason := range slices.Concat(moves.Failures, moves.Refusals) {
+			printf("  %s", reason)
+		}
+	}
 }
 
 // printShards lists the shards with the most payments, and those with the highest medians.
