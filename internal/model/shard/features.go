@@ -27,8 +27,10 @@ type Features struct {
 	HasImportBlocks bool
 	// HasRejectionCheckpoints is true if every primary updates the hashes that some rejections of a channel hold.
 	HasRejectionCheckpoints bool
-	// HasDelayedCreditSteps is true if every node's feed omits a blocked credit until it arrives.
+	// HasDelayedCreditSteps is true if every node's feed omits a blocked credit or refund until it arrives.
 	HasDelayedCreditSteps bool
+	// HasRequestRoutes is true if every primary reads the route in the record of an ATOMIC, and marks each group that it refunds.
+	HasRequestRoutes bool
 }
 
 // GetFeatures returns the features of a shard at version v.
@@ -38,6 +40,6 @@ func (v FormatVersion) GetFeatures() Features {
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
 		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasAccounts: isVersion5, HasSplits: isVersion5,
 		HasMonotonicHolds: v >= FormatVersion6, HasImportBlocks: v >= FormatVersion6, HasRejectionCheckpoints: v >= FormatVersion6,
-		HasDelayedCreditSteps: v >= FormatVersion6,
+		HasDelayedCreditSteps: v >= FormatVersion6, HasRequestRoutes: v >= FormatVersion6,
 	}
 }

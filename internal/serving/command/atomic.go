@@ -99,7 +99,7 @@ func runAtomic(e *execution, call *Call) error {
 		return e.writeAtomicReply(call, stored, false)
 	}
 	if call.hasCrossSlotLegs && !payments.isDuplicate && payments.refusal == nil {
-		if payments.refusal = e.findDeclinedLeg(call.queued[call.conditionCount:]); payments.refusal != nil && !errors.As(payments.refusal, new(replyError)) {
+		if payments.refusal = e.findDeclinedLeg(call.queued[call.conditionCount:], storedReply{}); payments.refusal != nil && !errors.As(payments.refusal, new(replyError)) {
 			return payments.refusal
 		}
 	}
@@ -107,7 +107,7 @@ func runAtomic(e *execution, call *Call) error {
 		return e.writeLegsReply(call, storedReply{gtid: payments.paidAt}, true)
 	}
 	if payments.isDuplicate {
-		return e.writeAtomicReply(call, storedReply{[]byte("*0\r\n"), payments.paidAt}, true)
+		return e.writeAtomicReply(call, storedReply{reply: []byte("*0\r\n"), gtid: payments.paidAt}, true)
 	}
 	// Before version 5 a retry could reach a primary that calls ATOMIC an unknown command. Voters
 	// learn the version one by one, so the checks above must answer a retry at any version.

@@ -37,8 +37,9 @@ const (
 	sideRefund
 	sideRestoredDebit
 	sideReversedCredit
-	// sideDelayedCredit is sideCredit for a blocked amount that the feed has yet to show.
+	// These are sideCredit and sideRefund for a blocked amount that the feed has yet to show.
 	sideDelayedCredit
+	sideDelayedRefund
 )
 
 // resolve returns the account that changes, the other one, and the amount to add.
@@ -46,7 +47,7 @@ func (s postingSide) resolve(entry *channel.Entry) (key, counterparty []byte, am
 	switch s {
 	case sideDebit, sideRestoredDebit:
 		return entry.From, entry.To, -entry.Amount
-	case sideRefund:
+	case sideRefund, sideDelayedRefund:
 		return entry.From, entry.To, entry.Amount
 	case sideReversedCredit:
 		return entry.To, entry.From, -entry.Amount
@@ -170,7 +171,7 @@ func (e *execution) postAmount(target balance, entry *channel.Entry, side postin
 		e.addLine(key, target.account, lineReference, amount, entry.Key)
 	} else {
 		details := lineDetails{entry.Key, counterparty, entry.Memo}
-		if side == sideRefund && len(details.memo) == 0 { // The outbox keeps no memos.
+		if (side == sideRefund || side == sideDelayedRefund) && len(details.memo) == 0 { // The outbox keeps no memos.
 			details.memo, err = readMemo(e.reader, entry.Key)
 		}
 		e.putLineDetails(key, e.addLine(key, target.account, lineDetached, amount, nil), target.account.statement.lastTimeMs, details)

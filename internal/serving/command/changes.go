@@ -54,18 +54,18 @@ type Changes struct {
 	Writes   []WriteChange
 	// collections holds the headers that the transaction writes, by id.
 	collections map[[collectionIDSize]byte]*collection
-	// unpostedCounts counts the transaction's records of reservedUnposted.
+	// unpostedCounts counts the transaction's records of reservedUnposted and reservedUnpostedRefund.
 	unpostedCounts map[creditID]int
 }
 
-// creditID identifies a credit within a transaction. A takeover's step has another route than its amount.
+// creditID identifies a credit or a refund within a transaction. A takeover's step has another route than its amount.
 type creditID struct {
-	key, to string
-	amount  int64
+	key, to, status string
+	amount          int64
 }
 
 func newCreditID(payment PaymentChange) creditID {
-	return creditID{string(payment.Key), string(payment.To), payment.Amount}
+	return creditID{string(payment.Key), string(payment.To), payment.Status, payment.Amount}
 }
 
 // IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences, the progress of channels and the ledger's clock.
@@ -125,10 +125,10 @@ func (c *Changes) Decode(writes []writeset.Write) (err error) {
 	return nil
 }
 
-// takeUnposted reports whether payment is a credit that the transaction has not posted, once for each record that says so.
+// takeUnposted reports whether payment is a credit or a refund that the transaction has not posted, once for each record that says so.
 func (c *Changes) takeUnposted(payment PaymentChange) bool {
 	id := newCreditID(payment)
-	if payment.Status != "credited" || c.unpostedCounts[id] == 0 {
+	if c.unpostedCounts[id] == 0 {
 		return false
 	}
 	c.unpostedCounts[id]--
@@ -191,13 +191,13 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			}
 		}
 		return err
-	case reservedRefund, reservedCredit, reservedReversal, reservedDebit, reservedHoldEnd, reservedUnposted, reservedDelayedCredit:
+	case reservedRefund, reservedCredit, reservedReversal, reservedDebit, reservedHoldEnd, reservedUnposted, reservedDelayedCredit, reservedUnpostedRefund, reservedDelayedRefund:
 		value, err := decodeValue(encoded)
 		if err := cmp.Or(err, c.addPayment(key[reservedKeySize:], value)); err != nil {
 			return err
 		}
 		switch step := &c.Payments[len(c.Payments)-1]; kind {
-		case reservedRefund:
+		case reservedRefund, reservedDelayedRefund:
 			step.Status, step.Reason = "refunded", step.Status
 		case reservedDebit:
 			step.Status = "sent"
@@ -205,7 +205,10 @@ func (c *Changes) addStep(key, encoded []byte) error {
 			step.Status, step.Reason = "reversed", step.Status
 		case reservedCredit, reservedDelayedCredit:
 			step.Status = "credited"
-		case reservedUnposted:
+		case reservedUnposted, reservedUnpostedRefund:
+			if step.Status = "credited"; kind == reservedUnpostedRefund {
+				step.Status = "refunded"
+			}
 			if c.unpostedCounts == nil {
 				c.unpostedCounts = map[creditID]int{}
 			}

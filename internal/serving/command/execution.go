@@ -42,7 +42,7 @@ type execution struct {
 	// collector is set while an ATOMIC debits legs that it credits later.
 	collector     *legCollector
 	journalBuffer []byte
-	// startedRoute is that of the group that the transaction has started, or zero.
+	// startedRoute is that of the legs that the running ATOMIC has debited, or zero.
 	startedRoute paymentRoute
 	// hasUsedGroupCache says that a rollback must empty that cache.
 	hasUsedGroupCache bool

@@ -21,6 +21,7 @@ import (
 //	          awaited promises and awaited credits (source, destination, number, hash of payment_key), credit tokens (slot, shard, GTID)
 //	leg:      prefixLeg, group (8 bytes), index (4 bytes) -> channel.Entry, until it is released or refunded
 //	age:      prefixGroupAge, sequence of the debits (8 bytes), group (8 bytes) -> nothing; it holds back expiry
+//	refunded: a rejection (rejections.go) of the zero channel, whose number is the group
 //	waiting:  prefixWaitingGroup, group (8 bytes) -> nothing, while a stopped channel or an exhausted disk delays the refund or release
 
 type groupProgress struct {
@@ -237,6 +238,9 @@ func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProg
 			status, outcome.RejectedKey = refusal.status, legs[index].Key
 		}
 		err = e.refundPayment(newGroupRoute(group), &legs[index].Entry, status)
+	}
+	if e.transaction.FormatVersion().GetFeatures().HasRequestRoutes { // It outlasts the records of the refunds.
+		e.putRejection(channel.ID{}, channel.Rejection{Number: group, Reason: outcome.Reason})
 	}
 	return cmp.Or(err, e.deleteLegs(legs), e.finishGroup(group, progress, outcome, result))
 }

@@ -62,11 +62,9 @@ func (e *execution) forcePayment(route paymentRoute, entry *channel.Entry, side 
 			return err
 		}
 	}
-	if side == sideCredit && route.number != 0 && e.transaction.FormatVersion().GetFeatures().HasDelayedCreditSteps {
-		side = sideDelayedCredit
-		if err := e.putFeedStep(reservedUnposted, entry); err != nil {
-			return err
-		}
+	side, err := e.delayFeedStep(route, entry, side)
+	if err != nil {
+		return err
 	}
 	_, _, amount := side.resolve(entry)
 	held, err := e.addHeld(channel.Held{HeldTotal: uint64(amount), BlockedCount: 1})
@@ -76,6 +74,34 @@ func (e *execution) forcePayment(route paymentRoute, entry *channel.Entry, side 
 	e.putElement(key, stored.Append(appendRoute([]byte{byte(side)}, route)))
 	e.lastBlocked = route
 	return cmp.Or(err, e.addBlockedCount(route, 1))
+}
+
+// delayFeedStep hides the step of a blocked amount from the feed, and returns the side with which to store that amount.
+func (e *execution) delayFeedStep(route paymentRoute, entry *channel.Entry, side postingSide) (postingSide, error) {
+	switch {
+	case route.number == 0 || !e.transaction.FormatVersion().GetFeatures().HasDelayedCreditSteps:
+	case side == sideCredit:
+		return sideDelayedCredit, e.putFeedStep(reservedUnposted, entry)
+	case side == sideRefund:
+		return sideDelayedRefund, e.putFeedStep(reservedUnpostedRefund, entry)
+	}
+	return side, nil
+}
+
+// putDelayedFeedStep shows the step that delayFeedStep has hidden, once its amount has arrived.
+func (e *execution) putDelayedFeedStep(blocked *blockedAmount) error {
+	switch blocked.side {
+	case sideDelayedCredit:
+		return e.putFeedStep(reservedDelayedCredit, &blocked.entry)
+	case sideDelayedRefund:
+		status, err := e.readRefund(blocked.entry.Key, blocked.route)
+		if status == paymentOK { // A repair can refund a payment whose records have expired.
+			status = paymentAborted
+		}
+		return cmp.Or(err, e.putStep(reservedDelayedRefund, paymentRoute{number: uint64(e.gtid.Sequence)}, &blocked.entry, status))
+	default:
+		return nil
+	}
 }
 
 // blockedAmount is a decoded element, to which it refers.
@@ -174,8 +200,8 @@ func (e *execution) retryBlocked(result *ChannelResult) error {
 		isDone := e.primary.isForeign(account) // Both sides of an imposed fork can have it.
 		if isDone {
 			amount = 0
-		} else if isDone, err = e.tryPostAmount(&blocked.entry, blocked.side); isDone && blocked.side == sideDelayedCredit {
-			err = cmp.Or(err, e.putFeedStep(reservedDelayedCredit, &blocked.entry))
+		} else if isDone, err = e.tryPostAmount(&blocked.entry, blocked.side); isDone {
+			err = cmp.Or(err, e.putDelayedFeedStep(&blocked))
 		}
 		if isDone {
 			e.transaction.DeleteElement(key)

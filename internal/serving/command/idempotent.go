@@ -20,9 +20,9 @@ import (
 // refusal, but never a second execution.
 //
 //	record key:   prefixIdempotencyRecord, issued_at_ms (8 bytes), request_id
-//	record value: fingerprint, protocol version, epoch, sequence (uvarints), digest, reply
+//	record value: fingerprint, protocol version, epoch, sequence (uvarints), digest, route, reply
 //
-// The digest is present if the protocol version has digestFlag.
+// The digest is present if the protocol version has digestFlag, and the route of an ATOMIC's legs if it has routeFlag.
 
 const (
 	// IdempotencyRetention is the minimum time for which a request is remembered.
@@ -36,6 +36,7 @@ const (
 	// Fingerprints can be made to collide, so from format version 4 on a record also has the start of a SHA-256.
 	requestDigestSize = 16
 	digestFlag        = 0x40
+	routeFlag         = 0x20
 )
 
 var horizonKey = []byte{prefixIdempotencyHorizon}
@@ -75,6 +76,9 @@ func (k idempotencyKey) appendRecordKey(buffer []byte) []byte {
 type storedReply struct {
 	reply []byte
 	gtid  gtid.GTID
+	// route is the first one of the request's legs, if hasRoute. It is zero if they have all stayed in the shard.
+	route    paymentRoute
+	hasRoute bool
 }
 
 func (s storedReply) isError() bool { return s.reply[0] == '-' }
@@ -147,9 +151,10 @@ func (e *execution) runAndStore(call *Call, run handler) (storedReply, error) {
 			return storedReply{}, err
 		}
 	}
-	stored := storedReply{slices.Clone(e.reply.Buffer[offset:]), e.gtid}
+	stored := storedReply{reply: slices.Clone(e.reply.Buffer[offset:]), gtid: e.gtid, route: e.startedRoute}
+	stored.hasRoute = call.spec == atomicSpec && call.hasCrossSlotLegs && !stored.isError() && e.transaction.FormatVersion().GetFeatures().HasRequestRoutes
 	e.reply.Buffer = e.reply.Buffer[:offset]
-	e.putIdempotencyRecord(key, stored.reply)
+	e.putIdempotencyRecord(key, stored)
 	return stored, e.advanceHorizon(min(e.transaction.Clock().Earliest.UnixMilli(), key.issuedAtMs) - IdempotencyRetention.Milliseconds())
 }
 
@@ -164,11 +169,17 @@ func (e *execution) reserveStoredReply(size int) error {
 	return e.reserveWriteSize(size)
 }
 
-func (e *execution) putIdempotencyRecord(key idempotencyKey, reply []byte) {
+func (e *execution) putIdempotencyRecord(key idempotencyKey, stored storedReply) {
 	record := binary.AppendUvarint(e.writeBuffer[:0], key.fingerprint)
 	version := uint64(max(e.reply.Version, resp.Version2))
+	if stored.hasRoute {
+		version |= routeFlag
+	}
 	record = append(appendGTID(binary.AppendUvarint(record, version|digestFlag), e.gtid), key.digest[:]...)
-	record = append(record, reply...)
+	if stored.hasRoute {
+		record = appendRoute(record, stored.route)
+	}
+	record = append(record, stored.reply...)
 	e.hasWritten = true
 	e.transaction.PutElement(key.appendRecordKey(e.elementKeyBuffer[:0]), record)
 }
@@ -180,16 +191,20 @@ func (e *execution) decodeRequest(record []byte, key idempotencyKey) (storedRepl
 	if version&digestFlag != 0 {
 		input.remaining, hasSameDigest = bytes.CutPrefix(input.remaining, key.digest[:])
 	}
-	stored := storedReply{input.remaining, id}
-	switch {
+	stored := storedReply{gtid: id, hasRoute: version&routeFlag != 0}
+	if stored.hasRoute && hasSameDigest {
+		stored.route = input.readRoute()
+	}
+	switch stored.reply = input.remaining; {
 	case input.err != nil:
 		return storedReply{}, input.err
 	case storedFingerprint != key.fingerprint || !hasSameDigest:
 		return storedReply{}, replyError("CONFLICT request_id was already used for another command")
 	case len(stored.reply) == 0: // Format version 4 executes a write whose reply it cannot store.
 		return storedReply{}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply was too large to store", id)
-	case !stored.isError() && version&^digestFlag != uint64(max(e.reply.Version, resp.Version2)):
-		return storedReply{gtid: id}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply is in another protocol version", id)
+	case !stored.isError() && version&^(digestFlag|routeFlag) != uint64(max(e.reply.Version, resp.Version2)):
+		stored.reply = nil
+		return stored, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply is in another protocol version", id)
 	}
 	return stored, e.checkReplySize()
 }

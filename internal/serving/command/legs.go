@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -83,7 +84,10 @@ func runCrossSlotBody(e *execution, call *Call) error {
 		return err
 	}
 	if legCount == 1 {
-		return runAtomicBody(e, call)
+		if err = runAtomicBody(e, call); len(e.entries) > 0 {
+			e.startedRoute = paymentRoute{channel.ID{Source: e.primary.Shard, Destination: e.entries[0].Destination}, e.entries[0].Position.Number}
+		}
+		return err
 	}
 	collector := &legCollector{amountByPayee: map[string]int64{}}
 	if leavesShard {
@@ -185,22 +189,46 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 	return nil
 }
 
-// findLeg is findPayment for a leg of the running ATOMIC. It reads nothing if that has just started a group.
-func (e *execution) findLeg(command *Call) (paymentKeyState, error) {
+// findLeg is findPayment for a leg of the running ATOMIC, whose first reply is stored. It reads nothing if that has just debited the leg.
+func (e *execution) findLeg(command *Call, stored storedReply) (paymentKeyState, error) {
 	if e.startedRoute.number != 0 {
 		return paymentKeyState{isPaid: true, isPending: true, paidAt: e.gtid, route: e.startedRoute}, nil
 	}
-	return e.findPayment(command)
+	state, err := e.findPayment(command)
+	if stored.hasRoute && errors.Is(err, errPaymentExpired) {
+		return e.findLegByRoute(command.operands[paymentKeyIndex], stored)
+	}
+	return state, err
+}
+
+// findLegByRoute is findLeg for the leg at key, whose record is gone. It returns errPaymentExpired if that of its refund is gone too.
+func (e *execution) findLegByRoute(key []byte, stored storedReply) (paymentKeyState, error) {
+	record := paymentRecord{status: paymentSent, route: stored.route}
+	if stored.route.number == 0 {
+		return paymentKeyState{isPaid: true, paidAt: stored.gtid}, nil
+	}
+	if err := e.updateRecord(key, &record); err != nil {
+		return paymentKeyState{}, err
+	}
+	if record.status.isDecline() {
+		return paymentKeyState{}, record.status.getReply()
+	}
+	if record.status == paymentOK {
+		if rejections, err := readRejections(e.reader, record.route.ID, record.route.number-1, record.route.number); err != nil || len(rejections) > 0 {
+			return paymentKeyState{}, cmp.Or(err, error(errPaymentExpired))
+		}
+	}
+	return paymentKeyState{isPaid: true, isPending: record.status == paymentSent, paidAt: stored.gtid, route: record.route}, nil
 }
 
 // findDeclinedLeg returns the error of an ATOMIC of which an earlier request has had a payment declined or refunded, or nil.
-func (e *execution) findDeclinedLeg(commands []*Call) error {
+func (e *execution) findDeclinedLeg(commands []*Call, stored storedReply) error {
 	var abort error
 	for index, command := range commands {
 		if !command.isLeg() {
 			continue
 		}
-		_, err := e.findLeg(command)
+		_, err := e.findLeg(command, stored)
 		decline, isDecline := errors.AsType[replyError](err)
 		switch {
 		case err != nil && !isDecline:
@@ -218,7 +246,7 @@ func (e *execution) findDeclinedLeg(commands []*Call) error {
 func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate bool) error {
 	commands := call.queued[call.conditionCount:]
 	reply := &atomicReply{stored: bytes.Clone(stored.reply)}
-	if err := e.findDeclinedLeg(commands); err != nil {
+	if err := e.findDeclinedLeg(commands, stored); err != nil {
 		return err
 	}
 	ticket, pendingRoutes := Ticket{token: e.newToken(stored.gtid), IsDecided: true}, map[paymentRoute]bool{}
@@ -227,7 +255,7 @@ func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate b
 		if !command.isLeg() {
 			continue
 		}
-		state, err := e.findLeg(command)
+		state, err := e.findLeg(command, stored)
 		if errors.Is(err, errPaymentExpired) {
 			return commandFailure{index, errPaymentExpired}.formatAbort() // Its refund may have expired with it.
 		} else if err != nil {

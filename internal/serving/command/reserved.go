@@ -18,6 +18,7 @@ import (
 //	debit:         reservedPrefix, 'd', sequence as a route, payment_key -> paymentRecord of a restored debit whose key is taken or expired
 //	unposted:      reservedPrefix, 'u', sequence as a route, payment_key -> paymentRecord of a credit that its transaction records, but has not added to a balance
 //	late credit:   reservedPrefix, 'a', sequence as a route, payment_key -> paymentRecord of a blocked credit that has arrived
+//	unposted refund and late refund: the same with 'w' and 'f', for a refund
 //	route:         channel, number (8 bytes)
 
 const (
@@ -33,6 +34,9 @@ const (
 	// reservedUnposted hides one credit of its transaction from the feed, and reservedDelayedCredit shows it later.
 	reservedUnposted      = 'u'
 	reservedDelayedCredit = 'a'
+	// These are the same for a refund.
+	reservedUnpostedRefund = 'w'
+	reservedDelayedRefund  = 'f'
 	// reservedInherited is reservedInbound on an heir, whose credits have their own records.
 	reservedInherited = 'e'
 
@@ -103,6 +107,11 @@ func (e *execution) findOutcome(key []byte, route paymentRoute) (paymentStatus, 
 	} else if route.number > head.LastRefund {
 		return paymentOK, nil
 	}
+	return e.readRefund(key, route)
+}
+
+// readRefund returns the decline of the payment at key and route, or paymentOK if no record shows its refund.
+func (e *execution) readRefund(key []byte, route paymentRoute) (paymentStatus, error) {
 	refund, err := e.readValue(newReservedKey(reservedRefund, route, key))
 	if err != nil || refund.kind != kindPayment {
 		return paymentOK, err

@@ -10,8 +10,10 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
-// recordCredits returns the list to which the keys of all later `credited` lines of every shard's feed are added.
-func (c *cluster) recordCredits() *[]string {
+func (c *cluster) recordCredits() *[]string { return c.recordSteps("credited", "") }
+
+// recordSteps returns the list to which the keys of all later lines with status and reason of every shard's feed are added.
+func (c *cluster) recordSteps(status, reason string) *[]string {
 	keys := new([]string)
 	c.onCommit = func(s *testShard) {
 		var writes []writeset.Write
@@ -23,7 +25,7 @@ func (c *cluster) recordCredits() *[]string {
 			c.Fatal(err)
 		}
 		for _, payment := range changes.Payments {
-			if payment.Status == "credited" {
+			if payment.Status == status && payment.Reason == reason {
 				*keys = append(*keys, string(payment.Key[len("{a}"):]))
 			}
 		}
@@ -62,6 +64,21 @@ func TestFeedShowsABlockedCreditOnceItArrives(t *testing.T) {
 		c.expect("SET "+tag+"a 5", "+OK")
 		c.run(15 * time.Second)
 		c.expectCredits(credited, "l1", "l2")
+	}
+}
+
+func TestFeedShowsABlockedRefundOnceItArrives(t *testing.T) {
+	for _, request := range []string{"TRANSFER {0}p {0}a {1}unknown 1", formatAtomic("legs", "TRANSFER {0}p {0}a {1}unknown 1", "TRANSFER {0}q {0}a {2}a 2")} {
+		c := newCluster(t)
+		refunded := c.recordSteps("refunded", "noaccount")
+		c.debit("%s", request)
+		c.expect("SET {0}a text", "+OK")
+		c.run(time.Minute)
+		c.expectCredits(refunded)
+		c.expect("SET {0}a 5", "+OK")
+		c.run(15 * time.Second)
+		c.expectCredits(refunded, "p")
+		c.expect("HGET {0}p status", "noaccount")
 	}
 }
 
