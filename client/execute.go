@@ -32,6 +32,14 @@ type request struct {
 	answeredAt time.Time
 }
 
+// shardCall is the part of a call that goes to one shard.
+type shardCall struct {
+	stream *routing.Stream
+	batch  routing.Batch
+	// overloadReply is nil unless the part is refused without being sent.
+	overloadReply []byte
+}
+
 // addCommand appends command, and routes the request by its key, which is command[1].
 func (r *request) addCommand(command []string) {
 	size := 0
@@ -81,22 +89,27 @@ func (c *Client) executeUntil(ctx context.Context, deadline time.Time, requests 
 	}
 	getDeadline := func() time.Time { return deadline }
 	slots := c.cluster.GetSlots() // One map puts all requests for a key on one stream, which keeps their order through a split.
-	streams, batches := map[*shard]*routing.Stream{}, map[*shard]*routing.Batch{}
+	calledAt, parts := time.Now(), map[*shard]*shardCall{}
 	for index := range requests {
 		request := &requests[index]
 		if !isOpen || !request.hasKey || request.sizeErr != nil || ctx.Err() != nil {
 			countFinished()
 			continue
 		}
-		if request.shard = c.getShard(slots.GetOwner(request.slot)); streams[request.shard] == nil {
+		if request.shard = c.getShard(slots.GetOwner(request.slot)); parts[request.shard] == nil {
 			stream, release := request.shard.acquireStream()
 			defer release()
-			streams[request.shard], batches[request.shard] = stream, new(routing.Batch)
+			parts[request.shard] = &shardCall{stream: stream, overloadReply: stream.CheckBacklog()}
 		}
-		request.stream, request.OnComplete, request.GetDeadline = streams[request.shard], countFinished, getDeadline
-		request.IsAwaited = true
-		batches[request.shard].Add(&request.Request)
-		request.stream.Submit(&request.Request)
+		part := parts[request.shard]
+		request.stream, request.OnComplete, request.GetDeadline = part.stream, countFinished, getDeadline
+		request.IsAwaited, request.CalledAt = true, calledAt
+		if part.batch.Add(&request.Request); part.overloadReply != nil {
+			request.RefuseForOverload(part.overloadReply)
+			countFinished()
+		} else {
+			part.stream.Submit(&request.Request)
+		}
 	}
 	countFinished()
 

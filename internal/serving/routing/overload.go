@@ -60,16 +60,63 @@ func (a *attempt) recordOverloadLocked(reply []byte) {
 	}
 }
 
-// refuseUnsentLocked ends an attempt that has an overloadReply, and returns the requests to complete.
-func (q *queue) refuseUnsentLocked() (finished []*Request) {
-	for _, request := range q.requests[q.attempt.sentCount:] {
+// refuseFromLocked refuses the requests from index on, none of which is in flight, and returns those to complete.
+func (q *queue) refuseFromLocked(index int, reply []byte) (finished []*Request) {
+	for _, request := range q.requests[index:] {
 		if !request.isFinished && !request.isInternal {
-			if request.RefuseForOverload(q.attempt.overloadReply); !request.deferCompletionLocked() {
+			if request.RefuseForOverload(reply); !request.deferCompletionLocked() {
 				finished = append(finished, request)
 			}
 		}
 	}
 	return finished
+}
+
+var (
+	backlogReply = EncodeError(errorcode.FormatOverload("the primary is too slow for the rate of this client's requests"))
+	// backlogOrigin is the instant from which a fairshare.BacklogLimiter measures time.
+	backlogOrigin = time.Now()
+)
+
+// CheckBacklog returns the reply for RefuseForOverload if a new call should not be submitted, and otherwise nil.
+func (s *Stream) CheckBacklog() []byte {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	if s.queue.backlog.ShouldRefuse(time.Since(backlogOrigin), len(s.queue.requests)) {
+		return backlogReply
+	}
+	return nil
+}
+
+// recordBacklogLocked follows the reply to request.
+func (q *queue) recordBacklogLocked(request *Request) {
+	if request.CalledAt.IsZero() {
+		return
+	}
+	age := time.Since(request.CalledAt)
+	q.backlog.RecordReply(request.CalledAt.Sub(backlogOrigin)+age, age, request.isFinished, func() (callCount int) {
+		for _, waiting := range q.requests {
+			if waiting.batch != nil && waiting.batchIndex == 0 {
+				callCount++
+			}
+		}
+		return callCount
+	})
+}
+
+// refuseExcessLocked follows an attempt whose requests are all answered. Sending a whole backlog again would only have it refused again.
+func (q *queue) refuseExcessLocked() (finished []*Request) {
+	now, keptCount := time.Since(backlogOrigin), 0
+	for index, request := range q.requests {
+		if request.isFinished {
+			continue
+		}
+		if request.batchIndex == 0 && q.backlog.ShouldRefuse(now, keptCount) {
+			return q.refuseFromLocked(index, backlogReply)
+		}
+		keptCount++
+	}
+	return nil
 }
 
 // CountBacklog returns the number of unsent requests if the primary is taking requests, and otherwise 0.

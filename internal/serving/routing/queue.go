@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/fairshare"
 )
 
 const (
@@ -83,6 +84,7 @@ type queue struct {
 	storesRefusalsUntil time.Time
 	// lastError ended the last attempt, and is nil once a request has succeeded since.
 	lastError error
+	backlog   fairshare.BacklogLimiter
 }
 
 func (q *queue) cancelLocked(request *Request, notExecuted errorcode.Code, reason string) bool {
@@ -248,7 +250,9 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 		q.releaseUnusedNumbersLocked()
 	}
 	if q.attempt != nil && q.attempt.overloadReply != nil {
-		finished = q.refuseUnsentLocked()
+		finished = q.refuseFromLocked(q.attempt.sentCount, q.attempt.overloadReply)
+	} else if q.attempt != nil && q.attempt.answeredCount == q.attempt.sentCount {
+		finished = q.refuseExcessLocked()
 	}
 	q.attempt, q.lastError = nil, cause
 	q.requests = slices.DeleteFunc(q.requests, func(request *Request) bool {
@@ -423,6 +427,7 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 			finished = request
 		}
 	}
+	q.recordBacklogLocked(request)
 	request.endLeaseLocked()
 	q.advanceLocked()
 	return nil

@@ -28,6 +28,9 @@ type Request struct {
 	GetDeadline func() time.Time
 	// IsAwaited promises that the caller sends no later write before the end of this one is reported, even after Cancel.
 	IsAwaited bool
+	// CalledAt, unless zero, is when the caller began to wait. The request must then be in a Batch, and may be refused
+	// for an overload that the stream has found itself. See Stream.CheckBacklog.
+	CalledAt time.Time
 	// OnComplete is called when the stream has set Reply, unless Stream.Cancel returned true. It must not block.
 	OnComplete func()
 	// OnDeferral, unless nil, is called when the request has committed, and only its final reply is due. It must not block, and may follow OnComplete.
