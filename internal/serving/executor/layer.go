@@ -1,22 +1,14 @@
 package executor
 
 import (
-	"bytes"
-	"iter"
 	"math"
-	"slices"
-
-	"github.com/tidwall/btree"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
 )
 
-const (
-	// entryOverhead approximates the index memory of one write, in bytes.
-	entryOverhead     = 32
-	elementTreeDegree = 16
-)
+// entryOverhead approximates the index memory of one write, in bytes.
+const entryOverhead = 32
 
 // entry is the newest write of a key or an element.
 type entry struct {
@@ -25,15 +17,10 @@ type entry struct {
 	exists bool
 }
 
-type element struct {
-	key []byte
-	entry
-}
-
 // layer holds the writes of consecutive transactions.
 type layer struct {
 	keys     keyTable
-	elements *btree.BTreeG[element]
+	elements elementTable
 	size     int
 	// last is the sequence of the newest transaction in the layer.
 	last gtid.Sequence
@@ -41,10 +28,7 @@ type layer struct {
 	horizons writeset.Horizons
 }
 
-func newLayer() *layer {
-	isLess := func(a, b element) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return &layer{elements: btree.NewBTreeGOptions(isLess, btree.Options{Degree: elementTreeDegree, NoLocks: true})}
-}
+func newLayer() *layer { return new(layer) }
 
 // add copies encoded writes. It skips range deletions: commands use them only on
 // elements that nothing reads again, such as those of a deleted collection.
@@ -68,8 +52,7 @@ func (l *layer) add(encoded []byte) (oldest writeset.KeyTime) {
 		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:
 			_ = l.horizons.Advance(&writes.Write) // Storage fails on an invalid one.
 		case writeset.PutElement, writeset.DeleteElement:
-			copied, keySize := slices.Concat(writes.Key, writes.Value), len(writes.Key)
-			l.elements.Set(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})
+			l.elements.put(writes.Key, entry{writes.Value, writes.Kind == writeset.PutElement})
 		}
 	}
 	return oldest
@@ -77,27 +60,6 @@ func (l *layer) add(encoded []byte) (oldest writeset.KeyTime) {
 
 func (l *layer) reset() {
 	l.keys.reset()
-	l.elements.Clear()
+	l.elements.reset()
 	l.size = 0
-}
-
-// listElements yields the layer's elements in [lower, upper), deletions included.
-func (l *layer) listElements(lower, upper []byte, reverse bool) iter.Seq[element] {
-	isBelowUpper := func(item element) bool { return upper == nil || bytes.Compare(item.key, upper) < 0 }
-	return func(yield func(element) bool) {
-		if !reverse {
-			l.elements.Ascend(element{key: lower}, func(item element) bool {
-				return isBelowUpper(item) && yield(item)
-			})
-			return
-		}
-		visit := func(item element) bool {
-			return !isBelowUpper(item) || bytes.Compare(item.key, lower) >= 0 && yield(item)
-		}
-		if upper == nil {
-			l.elements.Reverse(visit)
-		} else {
-			l.elements.Descend(element{key: upper}, visit)
-		}
-	}
 }

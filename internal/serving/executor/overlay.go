@@ -108,8 +108,9 @@ func (r *layeredReader) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func (r *layeredReader) GetElement(key, buffer []byte) ([]byte, bool, error) {
+	hash := hashKey(key)
 	for _, layer := range r.layers {
-		if written, ok := layer.elements.Get(element{key: key}); ok {
+		if written, ok := layer.elements.get(hash, key); ok {
 			return written.value, written.exists, nil
 		}
 	}
@@ -122,14 +123,15 @@ func (r *layeredReader) IterateElements(lower, upper []byte, reverse bool, visit
 		return r.base.IterateElements(lower, upper, reverse, visit)
 	}
 	below := layeredReader{r.layers[1:], r.base}
-	if r.layers[0].elements.Len() == 0 {
+	elements := r.layers[0].elements.listElements(lower, upper, reverse)
+	if elements == nil {
 		return below.IterateElements(lower, upper, reverse, visit)
 	}
 	direction := 1
 	if reverse {
 		direction = -1
 	}
-	pull, stop := iter.Pull(r.layers[0].listElements(lower, upper, reverse))
+	pull, stop := iter.Pull(elements)
 	defer stop()
 	next, hasNext := pull()
 	proceed := true
