@@ -103,6 +103,14 @@ func (c *Call) CountLegs() (legCount, argumentCount int) {
 	return legCount, argumentCount
 }
 
+// ListTransfers returns the commands of an ATOMIC that is not large, if all are TRANSFER, and otherwise nil.
+func (c *Call) ListTransfers() []*Call {
+	if c.spec != atomicSpec || c.MayBeLarge() || slices.ContainsFunc(c.queued, func(command *Call) bool { return command.spec != transferSpec }) {
+		return nil
+	}
+	return c.queued
+}
+
 // MayPrefetchInBatch reports whether the call reads only the keys that it names and has a short reply, so that its group can read them together.
 func (c *Call) MayPrefetchInBatch() bool {
 	return c.spec == transferSpec || c.spec == historySpec || c.channelResult != nil
@@ -176,9 +184,10 @@ func (c *Call) Size() int { return c.size }
 // Reset drops the call's references to large buffers. Call it before pooling the Call.
 func (c *Call) Reset() {
 	const retainedSize, retainedKeyCount = 4 << 10, 64
-	if c.size > retainedSize || cap(c.keys) > retainedKeyCount || c.queued != nil {
+	if c.size > retainedSize || cap(c.keys) > retainedKeyCount || c.queued != nil && c.spec != atomicSpec {
 		*c = Call{}
 	}
+	c.queued = nil
 }
 
 // RequiresPrimary reports whether only Interpreter.Execute can run the call.

@@ -44,8 +44,8 @@ type execution struct {
 	journalBuffer []byte
 	// startedRoute is that of the legs that the running ATOMIC has debited, or zero.
 	startedRoute paymentRoute
-	// hasUsedGroupCache says that a rollback must empty that cache.
-	hasUsedGroupCache bool
+	// hasUsedCaches says that a rollback must empty the primary's caches of groups and held amounts.
+	hasUsedCaches bool
 
 	// payer and payee are the accounts of the running payment, and capturedHold its hold.
 	payer, payee            account
@@ -75,7 +75,7 @@ func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
 	e.remainingMatchSteps, e.hasOversizedReply, e.isInMulti = maxMatchStepCount, false, false
 	e.entries, e.savedEnds, e.hasTicket = e.entries[:0], e.savedEnds[:0], false
-	e.startedRoute, e.hasUsedGroupCache = paymentRoute{}, false
+	e.startedRoute, e.hasUsedCaches = paymentRoute{}, false
 	if e.lastBlocked = (paymentRoute{}); reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}
@@ -187,8 +187,8 @@ func (e *execution) rollBack() {
 	e.primary.ledgerClock.isLoaded = false
 	e.primary.watches.discardModified()
 	e.discardChannelChanges()
-	if e.startedRoute = (paymentRoute{}); e.hasUsedGroupCache {
-		e.primary.groups = nil
+	if e.startedRoute = (paymentRoute{}); e.hasUsedCaches {
+		e.primary.groups, e.primary.hasHeld = nil, false
 	}
 	e.precomputation.resetUse()
 }

@@ -33,7 +33,7 @@ func (e *execution) findCachedGroup(group uint64) *cachedGroup {
 	if cached == nil || cached.group != group {
 		return nil
 	}
-	e.hasUsedGroupCache = true
+	e.hasUsedCaches = true
 	return cached
 }
 
@@ -51,7 +51,7 @@ func (e *execution) cacheGroup(group uint64, progress groupProgress, legs []chan
 	if e.primary.groups == nil {
 		e.primary.groups = groupCache{}
 	}
-	e.primary.groups[group%groupCacheCapacity], e.hasUsedGroupCache = cached, true
+	e.primary.groups[group%groupCacheCapacity], e.hasUsedCaches = cached, true
 }
 
 func (e *execution) evictLegs(group uint64) {

@@ -36,10 +36,13 @@ func readHeld(reader Reader, shard int) (channel.Held, error) {
 }
 
 // addHeld adds each field of change, and returns the sums.
-func (e *execution) addHeld(change channel.Held) (channel.Held, error) {
-	held, err := readHeld(e.reader, e.shard)
+func (e *execution) addHeld(change channel.Held) (held channel.Held, err error) {
+	if held = e.primary.held; !e.primary.hasHeld {
+		held, err = readHeld(e.reader, e.shard)
+	}
 	held = channel.Held{HeldTotal: held.HeldTotal + change.HeldTotal, HeldLegCount: held.HeldLegCount + change.HeldLegCount, BlockedCount: held.BlockedCount + change.BlockedCount}
 	e.putElement(heldKey, appendUvarints(e.writeBuffer[:0], held.HeldTotal, uint64(held.HeldLegCount), uint64(held.BlockedCount), uint64(e.shard)))
+	e.primary.held, e.primary.hasHeld, e.hasUsedCaches = held, err == nil, true
 	return held, err
 }
 

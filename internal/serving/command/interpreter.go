@@ -119,6 +119,9 @@ type primaryState struct {
 	outbound map[int]*outboundEnd
 	splits   splitState
 	groups   groupCache
+	// held caches the stored totals if hasHeld.
+	held    channel.Held
+	hasHeld bool
 	// voidMarks and blockedRoutes describe the elements with prefixVoid and prefixBlockedRoute.
 	voidMarks, blockedRoutes presence
 	// unflushedSize is the result of GetUnflushedSize.

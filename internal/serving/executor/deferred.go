@@ -183,7 +183,7 @@ func (p *pipeline) executeDeferredGroup(index int) {
 	}
 	group, start, previousSize := p.deferred.remove(index), time.Now(), p.uncommittedSize+p.transaction.Size()
 	if !p.executeGroup(group) {
-		group.needsPrecomputation = true
+		group.needsPrecomputation = group.precomputation != nil
 		p.deferred.insert(index, group)
 	}
 	if p.overlay == nil {

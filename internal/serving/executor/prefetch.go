@@ -57,13 +57,13 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 	firstIndex, previousSize, keys := len(group.prefetched), group.valueSize, target.call.Keys()
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
 	var err error
-	if isTransfer := target.call.Name() == "transfer"; target.call.MayPrefetchInBatch() {
-		if slot, isCrossSlot := target.call.GetPayeeSlot(); isCrossSlot && e.settings.GetSlotOwner(slot) != e.settings.Shard {
-			keys = keys[:len(keys)-1]
-		}
-		for index, key := range keys {
-			group.deferred = append(group.deferred, len(group.prefetched))
-			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key), isPaymentKey: isTransfer && index == 0})
+	if target.call.MayPrefetchInBatch() {
+		e.deferReads(group, target.call)
+	} else if transfers := target.call.ListTransfers(); transfers != nil {
+		if err = e.prefetchValues(group, target.call.ListElementKeys(nil), true, requestSize); err == nil {
+			for _, transfer := range transfers {
+				e.deferReads(group, transfer)
+			}
 		}
 	} else if err = e.prefetchValues(group, keys, false, requestSize); err == nil {
 		getValue := func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value }
@@ -78,6 +78,18 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 	}
 	target.prefetchEnd = len(group.prefetched)
 	return nil
+}
+
+// deferReads leaves the keys of call to TryPrefetch, except a payee on another shard.
+func (e *Executor) deferReads(group *Group, call *command.Call) {
+	keys, isTransfer := call.Keys(), call.Name() == "transfer"
+	if slot, isCrossSlot := call.GetPayeeSlot(); isCrossSlot && e.settings.GetSlotOwner(slot) != e.settings.Shard {
+		keys = keys[:len(keys)-1]
+	}
+	for index, key := range keys {
+		group.deferred = append(group.deferred, len(group.prefetched))
+		group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key), isPaymentKey: isTransfer && index == 0})
+	}
 }
 
 // prefetchValues reserves each value twice, because the reply may repeat it. A
