@@ -80,6 +80,7 @@ func newManyShardsCommand() *cobra.Command {
 	flags.DurationVar(&options.Tick, "tick", 500*time.Microsecond, "time between two sends of the payments that are due")
 	flags.IntVar(&options.MaxInFlightCount, "max-in-flight", 500_000, "payments that may wait at once; further ones fail as unsent")
 	flags.DurationVar(&options.BarrierTimeout, "barrier-timeout", 3*time.Minute, "limit of each wait for the other generators, and of settling failed payments")
+	flags.IntVar(&options.CheckInterval, "check-interval", 100, "read back one payment in `N`; balances always cover all")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report to `file`")
 	return command
 }

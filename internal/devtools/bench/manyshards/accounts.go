@@ -2,18 +2,13 @@ package manyshards
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strconv"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/bench/load"
 )
 
@@ -25,19 +20,19 @@ func (g *Generator) listOwnAccounts() (accounts []int32) {
 	return accounts
 }
 
-// executeOnAccounts sends one repeatable command for each of listOwnAccounts, and passes each reply to handleReply, concurrently.
-func (g *Generator) executeOnAccounts(ctx context.Context, buildCommand func(key string) []string, handleReply func(account int32, reply client.Reply) error) error {
+// executeEach sends one repeatable command for each item, and passes each reply to handleReply, concurrently.
+func executeEach[T any](ctx context.Context, clusterClient *client.Client, items []T, buildCommand func(T) []string, handleReply func(T, client.Reply) error) error {
 	const batchSize, parallelBatchCount = 1000, 4
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatchCount)
-	for accounts := range slices.Chunk(g.listOwnAccounts(), batchSize) {
+	for batch := range slices.Chunk(items, batchSize) {
 		group.Go(func() error {
-			commands := make([][]string, len(accounts))
-			for offset, account := range accounts {
-				commands[offset] = buildCommand(g.workload.formatAccountKey(account))
+			commands := make([][]string, len(batch))
+			for offset, item := range batch {
+				commands[offset] = buildCommand(item)
 			}
-			for offset, reply := range g.client.ReadBatch(ctx, commands) {
-				if err := handleReply(accounts[offset], reply); err != nil {
+			for offset, reply := range clusterClient.ReadBatch(ctx, commands) {
+				if err := handleReply(batch[offset], reply); err != nil {
 					return fmt.Errorf("key=%s: %w", commands[offset][1], err)
 				}
 			}
@@ -45,6 +40,11 @@ func (g *Generator) executeOnAccounts(ctx context.Context, buildCommand func(key
 		})
 	}
 	return group.Wait()
+}
+
+// executeOnAccounts is executeEach for listOwnAccounts.
+func (g *Generator) executeOnAccounts(ctx context.Context, buildCommand func(key string) []string, handleReply func(account int32, reply client.Reply) error) error {
+	return executeEach(ctx, g.client, g.listOwnAccounts(), func(account int32) []string { return buildCommand(g.workload.formatAccountKey(account)) }, handleReply)
 }
 
 func (g *Generator) openAccounts(ctx context.Context) error {
@@ -57,49 +57,4 @@ func (g *Generator) openAccounts(ctx context.Context) error {
 	return g.executeOnAccounts(ctx, func(key string) []string {
 		return append(client.Account{Key: key, Currency: "EUR"}.Command(), "CONVERT")
 	}, getError)
-}
-
-// computeChanges returns, by account, the sum of the first paymentCount payments of all generators.
-func (w *workload) computeChanges(paymentCount uint64) []int64 {
-	const maxWorkerCount = 8 // Each worker holds one int64 per account.
-	changes := make([][]int64, min(runtime.GOMAXPROCS(0), maxWorkerCount))
-	var group sync.WaitGroup
-	for worker := range changes {
-		group.Go(func() {
-			change := make([]int64, len(w.shardOf))
-			for index := uint64(worker); index < paymentCount; index += uint64(len(changes)) {
-				if p := w.getPayment(index); !p.isDuplicate && !p.isRefused {
-					change[p.from] -= p.amount + p.fee
-					change[p.to] += p.amount
-					change[p.feeTo] += p.fee
-				}
-			}
-			changes[worker] = change
-		})
-	}
-	group.Wait()
-	for _, change := range changes[1:] {
-		for account, amount := range change {
-			changes[0][account] += amount
-		}
-	}
-	return changes[0]
-}
-
-// checkBalances compares each of listOwnAccounts with the balance that the plan alone determines, and returns their number.
-func (g *Generator) checkBalances(ctx context.Context) (int, error) {
-	changes := g.workload.computeChanges(g.schedule.countPayments())
-	var checkedCount atomic.Int64
-	err := g.executeOnAccounts(ctx, func(key string) []string { return []string{"GET", key} }, func(account int32, reply client.Reply) error {
-		actual, err := reply.ToString()
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-		if expected := strconv.FormatInt(load.OpeningBalance+changes[account], 10); actual != expected {
-			return fmt.Errorf("%w: balance=%q, expected %s", bench.ErrMismatch, actual, expected)
-		}
-		checkedCount.Add(1)
-		return nil
-	})
-	return int(checkedCount.Load()), err
 }

@@ -36,6 +36,8 @@ type Options struct {
 	MaxInFlightCount int
 	// BarrierTimeout limits each wait for the other generators, and the time to settle failed payments.
 	BarrierTimeout time.Duration
+	// CheckInterval makes Check read the records of one payment in CheckInterval. The balances reflect all.
+	CheckInterval int
 	// Churn, unless nil, disrupts the cluster through Admin. Without Start, its faults need an Injector.
 	Churn *bench.Churn
 	Admin *adminapi.Client
@@ -58,9 +60,9 @@ var errUnsent = errors.New("too many payments are in flight")
 
 // Open creates this generator's accounts, and waits until the other generators have created theirs.
 func Open(ctx context.Context, options Options) (*Generator, error) {
-	if options.Index < 0 || options.Index >= options.GeneratorCount || options.MaxInFlightCount < 1 || options.Tick < 0 {
-		return nil, fmt.Errorf("generator_index=%d must be from 0 to below generators=%d, max_in_flight=%d positive, and tick=%s not negative",
-			options.Index, options.GeneratorCount, options.MaxInFlightCount, options.Tick)
+	if options.Index < 0 || options.Index >= options.GeneratorCount || min(options.MaxInFlightCount, options.CheckInterval) < 1 || options.Tick < 0 {
+		return nil, fmt.Errorf("generator_index=%d must be from 0 to below generators=%d, max_in_flight=%d and check_interval=%d positive, and tick=%s not negative",
+			options.Index, options.GeneratorCount, options.MaxInFlightCount, options.CheckInterval, options.Tick)
 	}
 	if options.GeneratorCount == 1 {
 		options.Seed = cmp.Or(options.Seed, rand.Uint64()>>11) // Exact in a JSON number.
@@ -242,46 +244,4 @@ func classifyFailure(err error) string {
 		return "uncertain"
 	}
 	return "other"
-}
-
-// Check repeats the failed payments until each has its final result, waits until the other generators have done
-// so, and checks this generator's share of the balances. It adds the outcome to the report that Run has returned.
-func (g *Generator) Check(ctx context.Context) error {
-	summary, startedAt := &g.recorder.report.Generators[0], time.Now()
-	err := g.settleFailures(ctx)
-	if err == nil {
-		_, err = g.passBarrier(ctx, stageSettled, time.Now().Add(g.options.BarrierTimeout))
-	}
-	if err == nil {
-		summary.CheckedAccountCount, err = g.checkBalances(ctx)
-	}
-	if err = errors.Join(g.recorder.mismatch, err); err != nil {
-		summary.CheckError = err.Error()
-	}
-	summary.CheckSeconds = time.Since(startedAt).Seconds()
-	return err
-}
-
-// settleFailures never repeats an acknowledged payment, which would hide its loss.
-func (g *Generator) settleFailures(ctx context.Context) error {
-	const parallelPaymentCount, retryInterval = 4096, 200 * time.Millisecond
-	failedIndexes := g.recorder.failedIndexes
-	g.logf("settling %d failed payments", len(failedIndexes))
-	ctx, cancel := context.WithTimeout(ctx, g.options.BarrierTimeout)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	for worker := range min(parallelPaymentCount, len(failedIndexes)) {
-		group.Go(func() error {
-			for offset := worker; offset < len(failedIndexes); {
-				p := g.workload.getPayment(failedIndexes[offset])
-				if _, err := g.pay(ctx, &p); err == nil {
-					offset += parallelPaymentCount
-				} else if errors.Is(err, bench.ErrMismatch) || !wakeup.Sleep(ctx, retryInterval) {
-					return fmt.Errorf("settle %d failed payments within timeout=%s: %w", len(failedIndexes), g.options.BarrierTimeout, err)
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

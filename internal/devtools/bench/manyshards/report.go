@@ -71,8 +71,9 @@ type GeneratorSummary struct {
 	// SendDelay is the part of the latency before the call of the client.
 	SendDelay        Histogram `json:"send_delay,omitzero"`
 	MaxInFlightCount int       `json:"max_in_flight"`
-	// CheckedAccountCount accounts have the expected balance.
+	// CheckedAccountCount accounts have the expected balance, and CheckedRecordCount legs the expected record.
 	CheckedAccountCount int     `json:"checked_accounts"`
+	CheckedRecordCount  int     `json:"checked_records"`
 	CheckSeconds        float64 `json:"check_seconds"`
 	CheckError          string  `json:"check_error,omitempty"`
 }

@@ -38,9 +38,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	r.printShards(printf)
 	r.printSeries(printf)
-	printf("\nGENERATOR\tSEND DELAY P50 MS\tP99 MS\tMAX IN FLIGHT\tBALANCES CORRECT\tCHECK S")
+	printf("\nGENERATOR\tSEND DELAY P50 MS\tP99 MS\tMAX IN FLIGHT\tBALANCES CORRECT\tRECORDS CORRECT\tCHECK S")
 	for _, g := range r.Generators {
-		printf("%d\t%.2f\t%.2f\t%d\t%d\t%.1f", g.Index, g.SendDelay.GetPercentileMs(50), g.SendDelay.GetPercentileMs(99), g.MaxInFlightCount, g.CheckedAccountCount, g.CheckSeconds)
+		printf("%d\t%.2f\t%.2f\t%d\t%d\t%d\t%.1f", g.Index, g.SendDelay.GetPercentileMs(50), g.SendDelay.GetPercentileMs(99),
+			g.MaxInFlightCount, g.CheckedAccountCount, g.CheckedRecordCount, g.CheckSeconds)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(table, text.String()); err != nil {
