@@ -78,7 +78,8 @@ func newManyShardsCommand() *cobra.Command {
 	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("`kinds` of faults (default %v)", bench.FaultKinds))
 	flags.IntVar(&c.client.client.ConnectionCount, "connections", 2, "connections per primary")
 	flags.DurationVar(&options.Tick, "tick", 500*time.Microsecond, "time between two sends of the payments that are due")
-	flags.IntVar(&options.MaxInFlightCount, "max-in-flight", 500_000, "payments that may wait at once; further ones fail as unsent")
+	flags.IntVar(&options.MaxInFlightCount, "max-in-flight", 100_000, "payments of one payer shard that may wait at once; further ones fail as unsent")
+	flags.DurationVar(&options.DrainTimeout, "drain-timeout", 10*time.Second, "time after the schedule's end at which waiting payments fail as unfinished")
 	flags.DurationVar(&options.BarrierTimeout, "barrier-timeout", 3*time.Minute, "limit of each wait for the other generators, and of settling failed payments")
 	flags.IntVar(&options.CheckInterval, "check-interval", 100, "read back one payment in `N`; balances always cover all")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report to `file`")
@@ -99,14 +100,11 @@ func (c *manyShardsCommand) run(command *cobra.Command) error {
 	defer generator.Close()
 	go bench.LogProcessorUse(ctx, c.options.Log, bench.Schedule{Start: generator.GetStart(), Duration: c.options.Duration})
 	report, err := generator.Run(ctx)
-	if err != nil {
-		return err
-	}
-	if err := writeJSONFile(c.reportPath, report); err != nil { // The measurements survive a check that is interrupted.
-		return err
-	}
-	if err = generator.Check(ctx); err != nil {
-		err = fmt.Errorf("check: %w", err)
+	// The measurements survive a check that is killed.
+	if err = errors.Join(err, writeJSONFile(c.reportPath, report)); err == nil {
+		if err = generator.Check(ctx); err != nil {
+			err = fmt.Errorf("check: %w", err)
+		}
 	}
 	return errors.Join(err, writeManyShardsReport(command, report, c.reportPath, c.client.admin.isJSON))
 }

@@ -23,7 +23,10 @@ import (
 // so, and checks this generator's share of the balances and records. It adds the outcome to the report that Run has returned.
 func (g *Generator) Check(ctx context.Context) error {
 	summary, startedAt := &g.recorder.report.Generators[0], time.Now()
-	err := g.settleFailures(ctx)
+	err := g.reconnect(ctx)
+	if err == nil {
+		err = g.settleFailures(ctx)
+	}
 	if err == nil {
 		_, err = g.passBarrier(ctx, stageSettled, time.Now().Add(g.options.BarrierTimeout))
 	}
@@ -37,6 +40,16 @@ func (g *Generator) Check(ctx context.Context) error {
 		summary.CheckError = err.Error()
 	}
 	summary.CheckSeconds = time.Since(startedAt).Seconds()
+	return err
+}
+
+// reconnect replaces the client, which Run may have closed. No write of the old one executes afterwards.
+func (g *Generator) reconnect(ctx context.Context) error {
+	g.client.Close()
+	clusterClient, err := client.Connect(ctx, g.options.Client)
+	if err == nil {
+		g.client = clusterClient
+	}
 	return err
 }
 

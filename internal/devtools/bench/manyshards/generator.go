@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"regexp"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +31,10 @@ type Options struct {
 	Start time.Time
 	// Tick is the time between two wake-ups of the sender, each of which sends the payments that are due.
 	Tick time.Duration
-	// MaxInFlightCount bounds the memory. A payment that is due while so many wait fails as "unsent".
+	// MaxInFlightCount bounds the memory. A payment that is due while so many of its payer shard wait fails as "unsent".
 	MaxInFlightCount int
+	// DrainTimeout is how long after the schedule's end a payment fails as "unfinished".
+	DrainTimeout time.Duration
 	// BarrierTimeout limits each wait for the other generators, and the time to settle failed payments.
 	BarrierTimeout time.Duration
 	// CheckInterval makes Check read the records of one payment in CheckInterval. The balances reflect all.
@@ -55,6 +56,8 @@ type Generator struct {
 	recorder  *recorder
 	disruptor *bench.Disruptor // Nil without Options.Churn.
 }
+
+const causeUnsent = "unsent"
 
 var errUnsent = errors.New("too many payments are in flight")
 
@@ -124,6 +127,7 @@ func (g *Generator) logf(format string, arguments ...any) {
 }
 
 // Run returns once every payment has a result or has failed, and every disruption is undone.
+// Even with an error, the report has what was measured.
 func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	g.logf("measurement starts at %s (Unix time %.3f)", g.start.UTC().Format(time.RFC3339Nano), float64(g.start.UnixMilli())/1000)
 	g.recorder = newRecorder(g.workload, g.options.Index, g.start, g.disruptor != nil && g.options.Churn.ReparentInterval > 0)
@@ -136,10 +140,10 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 			return err
 		})
 	}
-	workerCount := g.sendPayments(ctx)
+	maxInFlightCount := g.sendPayments(ctx)
 	err, report := churn.Wait(), g.recorder.report
 	g.recorder.finish()
-	report.Generators[0].MaxInFlightCount, report.Disruptions = workerCount, disruptions
+	report.Generators[0].MaxInFlightCount, report.Disruptions = maxInFlightCount, disruptions
 	report.Reparents.Refusals, report.Reparents.Failures = moves.Refusals, moves.Failures
 	for _, count := range moves.CountByRole {
 		report.Reparents.SucceededCount += count
@@ -147,46 +151,38 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	return report, cmp.Or(ctx.Err(), err)
 }
 
-// sendPayments sends each payment when it is due, on a worker that has no other.
-func (g *Generator) sendPayments(ctx context.Context) (workerCount int) {
-	// Every call would lock the Done channel of a shared context.
-	defer context.AfterFunc(ctx, g.Close)()
+// sendPayments sends each payment when it is due, and returns the sum of the most that each payer shard had in flight.
+func (g *Generator) sendPayments(ctx context.Context) (maxInFlightCount int) {
+	// Closing the client ends all calls. Each would lock the Done channel of a shared context.
+	drainCtx, cancel := context.WithDeadline(ctx, g.recorder.End().Add(g.options.DrainTimeout))
+	defer cancel()
+	defer context.AfterFunc(drainCtx, g.client.Close)()
 	callCtx := context.WithoutCancel(ctx)
-	// Workers are reused, because a new goroutine would grow its stack for each payment.
-	idleWorkers := make(chan uint64)
-	var workers sync.WaitGroup
+	// A shard that is stalled cannot take the workers of the others.
+	pools := make([]workerPool, len(g.options.PayerShards))
+	for index := range pools {
+		pools[index].runTask = func(index uint64) { g.measurePayment(callCtx, index) }
+	}
 	wakeup.Sleep(ctx, time.Until(g.start.Add(-g.options.Warmup)))
-	var now time.Duration
+	now := -g.options.Warmup - g.options.Tick - 1
 	for index := uint64(g.options.Index); index < g.schedule.countPayments(); index += uint64(g.options.GeneratorCount) {
-		if due := g.schedule.getOffset(index); workerCount == 0 || due > now {
-			if workerCount > 0 {
-				due = max(due, now+g.options.Tick)
-			}
-			emulation.SleepPrecisely(due - time.Since(g.start))
+		due := g.schedule.getOffset(index)
+		if due > now {
+			emulation.SleepPrecisely(max(due, now+g.options.Tick) - time.Since(g.start))
 			if now = time.Since(g.start); ctx.Err() != nil {
 				break
 			}
 		}
-		select {
-		case idleWorkers <- index:
-			continue
-		default:
-		}
-		if workerCount == g.options.MaxInFlightCount {
+		if !pools[index%uint64(len(pools))].tryStart(index, g.options.MaxInFlightCount) {
 			p := g.workload.getPayment(index)
-			g.recorder.record(index, &p, timing{g.schedule.getOffset(index), now, now}, client.Receipt{}, errUnsent)
-			continue
+			g.recorder.record(index, &p, timing{due, now, now}, client.Receipt{}, errUnsent)
 		}
-		workerCount++
-		workers.Go(func() {
-			for index, isOpen := index, true; isOpen; index, isOpen = <-idleWorkers {
-				g.measurePayment(callCtx, index)
-			}
-		})
 	}
-	close(idleWorkers)
-	workers.Wait()
-	return workerCount
+	for index := range pools {
+		pools[index].close()
+		maxInFlightCount += pools[index].maxBusyCount
+	}
+	return maxInFlightCount
 }
 
 func (g *Generator) measurePayment(ctx context.Context, index uint64) {
@@ -229,9 +225,11 @@ var causePattern = regexp.MustCompile(`cause=(\w+)`)
 func classifyFailure(err error) string {
 	switch {
 	case errors.Is(err, errUnsent):
-		return "unsent"
+		return causeUnsent
 	case errors.Is(err, bench.ErrMismatch):
 		return "wrong result"
+	case errors.Is(err, client.ErrClosed):
+		return "unfinished"
 	case errors.Is(err, client.ErrPending):
 		return "pending"
 	case errors.Is(err, client.ErrOverloaded):

@@ -57,7 +57,10 @@ func TestRunOnRealCluster(t *testing.T) {
 	var lastSeed uint64
 	newOptions := func(user string) Options {
 		lastSeed++
-		options := Options{Plan: newTestPlan(), Client: bench.NewDevOptions(cluster).Client, MaxInFlightCount: 1000, CheckInterval: 1, BarrierTimeout: 2 * time.Minute, Log: io.Discard}
+		options := Options{
+			Plan: newTestPlan(), Client: bench.NewDevOptions(cluster).Client,
+			MaxInFlightCount: 1000, DrainTimeout: time.Minute, CheckInterval: 1, BarrierTimeout: 2 * time.Minute, Log: io.Discard,
+		}
 		options.Client.Username, options.Client.Password = user, cluster.ReadPassword(user)
 		options.Seed, options.AccountCount, options.Duration, options.RefusedPercent, options.DuplicatePercent = lastSeed, 100, time.Second, 20, 10
 		return options
@@ -79,10 +82,19 @@ func TestRunOnRealCluster(t *testing.T) {
 
 	t.Run("counts and settles unsent payments", func(t *testing.T) {
 		options := newOptions(config.DefaultUser)
-		options.MaxInFlightCount, options.Tick = 1, 500*time.Millisecond // Each tick has 50 payments for one worker.
+		options.MaxInFlightCount, options.Tick = 1, 500*time.Millisecond // Each tick has 50 payments of a shard for one worker.
 		report, err := runGenerators(t, options, nil)
 		if err := errors.Join(err, report.VerifyCheck()); err != nil || report.FailedCounts["unsent"] == 0 {
 			t.Errorf("error=%v and failed=%v, expected unsent payments and correct balances", err, report.FailedCounts)
+		}
+	})
+
+	t.Run("ends the payments in flight after the drain timeout, and settles them", func(t *testing.T) {
+		options := newOptions(config.DefaultUser)
+		options.DrainTimeout = -time.Second / 2 // The last half of the payments meets a closed client.
+		report, err := runGenerators(t, options, nil)
+		if err := errors.Join(err, report.VerifyCheck()); err != nil || report.FailedCounts["unfinished"] == 0 {
+			t.Errorf("error=%v and failed=%v, expected unfinished payments and correct balances", err, report.FailedCounts)
 		}
 	})
 

@@ -15,6 +15,8 @@ type overloadSummary struct {
 	// recoveryTime lasts from the period's end to the first of normalSecondCount normal seconds in a row.
 	recoveryTime time.Duration
 	hasRecovered bool
+	// unsentCount payments never reached the cluster, which shortens its backlog.
+	unsentCount int64
 }
 
 // computeThroughput returns the final results per second that arrived from start up to end.
@@ -29,7 +31,7 @@ func (r *Report) computeThroughput(start, end time.Duration) float64 {
 func (r *Report) summarizeOverload() overloadSummary {
 	const normalSecondCount = 3
 	start, end := r.Plan.OverloadAfter, r.Plan.OverloadAfter+r.Plan.OverloadDuration
-	summary := overloadSummary{usefulRate: r.computeThroughput(start, end)}
+	summary := overloadSummary{usefulRate: r.computeThroughput(start, end), unsentCount: r.FailedCounts[causeUnsent]}
 	var before Tally
 	normalCount := 0
 	for offset := time.Duration(0); offset < r.Plan.Duration && !summary.hasRecovered; offset += time.Second {
@@ -57,6 +59,9 @@ func (t *Tally) isNormal(before *Tally) bool {
 
 func (s overloadSummary) String() string {
 	text := fmt.Sprintf("overload: offered %.0f/s, useful %.0f/s; ", s.offeredRate, s.usefulRate)
+	if s.unsentCount > 0 {
+		text += fmt.Sprintf("the generators have shed %d payments themselves; ", s.unsentCount)
+	}
 	if !s.hasRecovered {
 		return text + "latency was not normal again within the run"
 	}

@@ -17,6 +17,8 @@ const (
 	duplicateWindow = 1000
 	// minShardAccountCount is a shard's fee account, a payer and a payee.
 	minShardAccountCount = 3
+	// maxKeySize lets a key be built on the stack.
+	maxKeySize = 64
 )
 
 // payment is a transfer between numbered accounts.
@@ -77,7 +79,11 @@ func newWorkload(plan *Plan, getShard func(key string) int) (*workload, error) {
 }
 
 func (w *workload) formatKey(prefix string, account int32) string {
-	return prefix + w.tagPrefix + strconv.Itoa(int(account)) + "}"
+	return string(w.appendKey(make([]byte, 0, maxKeySize), prefix, account))
+}
+
+func (w *workload) appendKey(buffer []byte, prefix string, account int32) []byte {
+	return append(strconv.AppendInt(append(append(buffer, prefix...), w.tagPrefix...), int64(account), 10), '}')
 }
 
 func (w *workload) formatAccountKey(account int32) string { return w.formatKey("a:", account) }
@@ -169,10 +175,10 @@ func (w *workload) appendLegs(legs []client.Payment, p *payment) []client.Paymen
 	if p.isRefused {
 		to = w.formatKey("absent:", p.to)
 	}
-	suffix := from[1:] + ":" + hex.EncodeToString(random[:idSize])
-	legs = append(legs, client.Payment{Key: "p" + suffix, From: from, To: to, Amount: p.amount, Memo: string(random[idSize:])})
-	if p.fee > 0 {
-		legs = append(legs, client.Payment{Key: "f" + suffix, From: from, To: w.formatAccountKey(p.feeTo), Amount: p.fee})
+	key := hex.AppendEncode(append(w.appendKey(make([]byte, 0, maxKeySize), "p:", p.from), ':'), random[:idSize])
+	legs = append(legs, client.Payment{Key: string(key), From: from, To: to, Amount: p.amount, Memo: string(random[idSize:])})
+	if key[0] = 'f'; p.fee > 0 {
+		legs = append(legs, client.Payment{Key: string(key), From: from, To: w.formatAccountKey(p.feeTo), Amount: p.fee})
 	}
 	return legs
 }
