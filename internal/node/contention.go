@@ -38,7 +38,7 @@ func readSchedulingTimes() (total schedulingTimes) {
 // computeWaitPercent returns election.Service.WaitPercent after the interval since previous, given the last one.
 func (t schedulingTimes) computeWaitPercent(previous schedulingTimes, lastPercent int) int {
 	percent := 100 * (t.waiting - previous.waiting) / max(t.running-previous.running, minRunningTime)
-	return max(int(min(percent, 2*election.MaxWaitPercent)), lastPercent*decayPercent/100)
+	return max(int(min(percent, election.SaturatedWaitPercent)), lastPercent*decayPercent/100)
 }
 
 // watchContention keeps waitPercent and stolenPercent current on a voter (F7).
@@ -54,6 +54,8 @@ func (r *ReplicaRuntime) watchContention(ctx context.Context) error {
 		current := readSchedulingTimes()
 		if percent, previous = current.computeWaitPercent(previous, percent), current; time.Since(startedAt) >= startupDuration {
 			r.waitPercent.Store(int64(percent))
+		} else {
+			r.waitPercent.Store(int64(max(percent, election.MaxWaitPercent)))
 		}
 	}
 	return nil

@@ -17,7 +17,6 @@ import (
 	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/timerslack"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -78,6 +77,7 @@ type ReplicaRuntime struct {
 	isLeaving atomic.Bool
 	// These are those of election.Service.
 	waitPercent, stolenPercent atomic.Int64
+	channelMeter               channelMeter
 }
 
 // runRuntime returns nil once ctx has ended, or the reason to stop earlier.
@@ -157,7 +157,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	r.executor = executor.New(executor.Options{
 		Shard: h.spec.Shard, Engine: d.engine, Replicator: r, ShardClock: h.shardClock, CheckSpace: r.checkSpace,
 		GetSlots: h.getSlots, GetPublishedEpoch: func(shard int) gtid.Epoch { return h.routes.Load().GetPublishedEpoch(shard) },
-		OnEntries:         func(epoch gtid.Epoch, entries []channel.Queued) { r.channels.HandleEntries(epoch, entries) },
+		OnEntries:         r.handleEntries,
 		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7, PaymentRetention: time.Duration(settings.PaymentRetention),
 		BatchInterval: settings.FrameInterval, Registerer: r.registry,
 	})

@@ -20,6 +20,7 @@ func (r *ReplicaRuntime) getService() election.Service {
 		ProcessorTime: time.Duration(processorTime.Nano()),
 		IsCold:        !r.engine.IsWarm(),
 		HasBulkLoad:   r.server.PollBulkLoad(),
+		ChannelCount:  r.channelMeter.countActive(time.Now()),
 		WaitPercent:   int(r.waitPercent.Load()),
 		StolenPercent: int(r.stolenPercent.Load()),
 		IsUnusable:    r.isDiskFull.Load() || r.isLeaving.Load() || r.admissionHealth.cause.Load() != nil,

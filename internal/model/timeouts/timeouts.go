@@ -27,7 +27,7 @@ type Timeouts struct {
 	SilenceTimeout time.Duration
 	// ElectionTimeout is the latency above which a voter is slow, and the least silence after which voters give up on a candidate.
 	ElectionTimeout time.Duration
-	// ContendedTimeout is the most to which shared processors raise SilenceTimeout. It outlasts the scheduler's delays.
+	// ContendedTimeout replaces SilenceTimeout among processes that wait for processors twice as long as they run.
 	ContendedTimeout time.Duration
 	// CandidateTimeout is that silence for the first candidate of an idle shard.
 	CandidateTimeout time.Duration

@@ -9,9 +9,6 @@ import (
 
 // This file chooses the timeouts of silence, and connects heartbeats to the failure detector (F7).
 
-// MaxWaitPercent is the Service.WaitPercent from which ContendedTimeout applies in full.
-const MaxWaitPercent = 200
-
 // Heartbeat is what a leader says of itself in every append message.
 type Heartbeat struct {
 	// Timeout is the silence after which voters replace it, or 0 if the heartbeat states none.
@@ -39,43 +36,29 @@ func (e *Elector) getLongTimeout() time.Duration {
 }
 
 // chooseTimeout returns the timeout that the leader states. A short one needs frequent heartbeats, which an idle shard
-// is spared. An unhealthy successor is still faster than a failed leader, so only a leader that keeps stalling gets the long one.
-func (e *Elector) chooseTimeout(v *View, waitPercent int) time.Duration {
+// is spared. An unhealthy successor is still faster than a failed leader, so only a leader with frequent and long stalls gets the long one.
+func (e *Elector) chooseTimeout(v *View) time.Duration {
 	roundTrip, isMeasured := e.leader.quorum.GetRoundTrip()
 	if !isMeasured {
 		return e.leader.timeout
 	}
-	timeout := max(e.getContendedTimeout(waitPercent), e.timeouts.WithRoundTrip(roundTrip).LinkAllowance)
+	timeout := max(e.leader.replacementCost, e.timeouts.WithRoundTrip(roundTrip).LinkAllowance)
 	if v.hasRegionRule() && v.Now >= e.leader.bulkLoadUntil {
 		timeout = max(timeout, e.timeouts.WithRegionRoundTrip(e.leader.regionLinks.getLongest(v)).SilenceTimeout)
 	} else if limit := e.getLatencyLimit(v); limit > e.timeouts.ElectionTimeout {
 		timeout = max(timeout, limit)
 	}
 	lacksHealthySuccessor := v.Now >= e.leader.healthyFollowerUntil
-	if v.Now >= e.leader.busyUntil || lacksHealthySuccessor && e.health.HasFrequentStalls() {
+	keepsStalling := lacksHealthySuccessor && e.health.HasFrequentStalls()
+	switch {
+	case v.Now >= e.leader.busyUntil || keepsStalling && v.Now < e.longStallUntil:
 		return max(timeout, e.getLongTimeout())
-	}
-	if lacksHealthySuccessor {
+	case keepsStalling:
+		return max(timeout, min(e.timeouts.ContendedTimeout*3/2, e.timeouts.FailureTimeout)) // It outlasts a stall and the wait for the next heartbeat.
+	case lacksHealthySuccessor:
 		return max(timeout, e.timeouts.ContendedTimeout)
 	}
 	return timeout
-}
-
-// getContendedTimeout returns the silence that the scheduler alone is unlikely to cause in a process with waitPercent.
-func (e *Elector) getContendedTimeout(waitPercent int) time.Duration {
-	return max(e.timeouts.SilenceTimeout, e.timeouts.ContendedTimeout*time.Duration(min(waitPercent, MaxWaitPercent))/MaxWaitPercent)
-}
-
-// getSuccessorWaitPercent returns the Condition.WaitPercent of the second least contended
-// follower. A successor needs at least one other voter for its first commit.
-func getSuccessorWaitPercent(leadership Leadership) int {
-	lowest, second := MaxWaitPercent, MaxWaitPercent
-	for _, f := range leadership.Followers {
-		if percent := f.Condition.WaitPercent; f.IsReachable && f.Synced > 0 {
-			lowest, second = min(lowest, percent), min(second, max(lowest, percent))
-		}
-	}
-	return second
 }
 
 // getCandidateTimeout returns the silence after which voters give up on a candidate. Where clients
@@ -86,11 +69,12 @@ func (e *Elector) getCandidateTimeout() time.Duration {
 }
 
 // getLatencyLimit returns the latency above which this leader is slow. Neither
-// a bulk load nor a commit that needs another region would be faster on a successor.
+// a bulk load nor a commit that needs another region would be faster on a successor. Otherwise the
+// slowness that ends its role, which lasts slowTimeoutCount limits, takes at least as long as its replacement.
 func (e *Elector) getLatencyLimit(v *View) time.Duration {
 	isLocal := func(member durability.Member) bool { return member.Region == v.Self.Region }
 	if v.Now >= e.leader.bulkLoadUntil && v.Membership.IsSatisfied(isLocal) {
-		return e.timeouts.ElectionTimeout
+		return max(e.timeouts.ElectionTimeout, e.leader.replacementCost/slowTimeoutCount)
 	}
 	return e.timeouts.FailureTimeout
 }

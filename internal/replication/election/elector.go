@@ -51,6 +51,8 @@ type Elector struct {
 	resend      pacing.Pacer
 	// resumedAt is when this node's last stall ended.
 	resumedAt time.Duration
+	// longStallUntil is longStallMemory after the last one that exceeded ContendedTimeout.
+	longStallUntil time.Duration
 	// campaignAt is when this node will run unless another does, or 0.
 	campaignAt time.Duration
 
@@ -74,6 +76,9 @@ func (e *Elector) Tick(v *View, elapsed time.Duration, service Service) (actions
 	running, stalled := min(elapsed, interval*3/2), max(elapsed-interval-timerResolution, 0)
 	if stalled >= minStall {
 		e.resumedAt = v.Now
+	}
+	if stalled > e.timeouts.ContendedTimeout {
+		e.longStallUntil = v.Now + longStallMemory
 	}
 	// No suspicion starts while something from the leader waits to be read.
 	if e.detector.GetTimeToSuspicion() > running || !v.HasUnreadMessage(v.Leader) {

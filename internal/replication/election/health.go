@@ -63,6 +63,8 @@ type Service struct {
 	IsUnusable bool
 	// HasBulkLoad is true if clients are sending work that would saturate any primary.
 	HasBulkLoad bool
+	// ChannelCount is the number of other shards with which this one has lately exchanged payments.
+	ChannelCount int
 	// WaitPercent is how long the kernel has lately kept the process's threads waiting for processors, in percent of the time that they ran.
 	WaitPercent int
 	// StolenPercent is how long the host of this virtual machine has lately withheld its processors, in percent of the time that they ran.

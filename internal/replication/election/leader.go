@@ -14,6 +14,8 @@ type leaderState struct {
 	timeout, busyUntil time.Duration
 	// These are when the last signs of a bulk load, and of a healthy follower, expire.
 	bulkLoadUntil, healthyFollowerUntil time.Duration
+	// replacementCost is the last result of estimateReplacementCost.
+	replacementCost time.Duration
 	// slowWriteAt is the last time that commits waited only for slow disks.
 	slowWriteAt time.Duration
 	quorum      QuorumMonitor
@@ -55,6 +57,7 @@ func (e *Elector) tickLeader(v *View, elapsed, stalled time.Duration, service Se
 	if service.HasBulkLoad {
 		l.bulkLoadUntil = v.Now + busyDuration
 	}
+	l.replacementCost = e.estimateReplacementCost(service, leadership)
 	limit, wait := e.getLatencyLimit(v), l.quorum.GetWait(v.Now)
 	latency := l.slowness.Tick(elapsed, limit, Performance{
 		Latency: e.getLatency(v), CommitWait: l.quorum.GetPendingWait(v.Now), Commit: v.Commit, ProcessorTime: service.ProcessorTime, Stalled: stalled,
@@ -66,8 +69,7 @@ func (e *Elector) tickLeader(v *View, elapsed, stalled time.Duration, service Se
 		l.healthyFollowerUntil = max(l.healthyFollowerUntil, v.Now+timerResolution) // That was before this epoch began.
 	}
 	previousTimeout := l.timeout
-	// A short timeout wins if only this node is starved, and loses if its successor is too.
-	if l.timeout = e.chooseTimeout(v, min(service.WaitPercent, getSuccessorWaitPercent(leadership))); leadership.IsCommitted {
+	if l.timeout = e.chooseTimeout(v); leadership.IsCommitted {
 		e.lastTimeout = l.timeout
 	}
 	if l.timeout < previousTimeout {

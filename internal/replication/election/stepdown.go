@@ -41,7 +41,7 @@ type stepDown struct {
 // chooseStepDown is the only place where a primary decides to give up its epoch. It changes nothing.
 func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Duration) stepDown {
 	l, allowance := &e.leader, e.delays.GetLinkAllowance()
-	silenceTimeout := max(l.timeout, e.getContendedTimeout(getSuccessorWaitPercent(leadership)))
+	silenceTimeout := max(l.timeout, e.getContendedTimeout(getSuccessorWaitPercent(leadership, MaxWaitPercent)))
 	if !leadership.IsCommitted {
 		silenceTimeout = max(silenceTimeout, e.getLongTimeout()) + allowance // The first answers take a round trip. Later ones follow each other.
 	}
@@ -123,14 +123,17 @@ func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time
 		isHealthy := f.Penalty == PenaltyNone || latency >= Unavailable && f.Penalty < PenaltyRebuilding
 		return isHealthy && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2 && isCredible(f)
 	}
+	isSelfFast := max(e.getLatency(v).Writing, e.health.GetSyncLag(v.Now)) < latency/2
 	successors := e.rankFollowers(v, leadership, func(f Follower) bool {
+		if isSelfFast && e.estimateSchedulingDelay(f) >= latency/2 {
+			return false
+		}
 		return isFast(f) && e.roundTrips.GetReportedLatency(f.Member.ID)+e.estimateStolenDelay(leadership, f) < latency/2
 	})
 	if len(successors) == 0 || successors[0].IsBehind {
 		return ""
 	}
 	// A successor that needs a slow voter, this node included, would be no faster.
-	isSelfFast := max(e.getLatency(v).Writing, e.health.GetSyncLag(v.Now)) < latency/2
 	// If this disk is the cause, only the successor must be healthy. On a busy machine few voters are.
 	canAcknowledge := func(f Follower) bool {
 		return isFast(f) || !isSelfFast && f.Penalty != PenaltyRebuilding && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2 && isCredible(f)

@@ -25,6 +25,8 @@ const (
 	lateRankDelay = 60 * time.Millisecond
 	// minStall is the least pause of a process within which others may finish an election.
 	minStall = 5 * time.Millisecond
+	// longStallMemory is how long a stall that outlasted ContendedTimeout is expected to recur.
+	longStallMemory = 10 * time.Second
 	// busyDuration is how long after each write the election timeout applies.
 	busyDuration = time.Second
 	// penaltyDuration is how long a failed candidate or a slow primary keeps its penalty.

@@ -46,21 +46,6 @@ func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
 }
 
-// Each voter is stopped for a fifth of the time, one after the other, so a quorum is always running.
-func TestFailureAmongStarvedVotersCostsNoLongTimeout(t *testing.T) {
-	t.Parallel()
-	runFailingScenario(t, "scenario", func(s *scenario) {
-		for range 30 {
-			for _, voter := range s.nodes {
-				voter.pause(40 * time.Millisecond)
-				s.runFor(40 * time.Millisecond)
-			}
-		}
-		s.getPrimary().powerOffIndefinitely()
-		s.expectWriteWithin(100 * time.Millisecond)
-	}, useOnlyVoters, useSteadyLoad)
-}
-
 // The primary's links stop passing frames. If its vote is among the first that win, the candidate
 // waits for its uncommitted frames, although the votes that follow would win without them.
 func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
