@@ -33,5 +33,5 @@ A number that may have been used [cannot be returned](bugs/renumbering-skips-wri
 
 ## What remains
 
-A failed read holds up no write on a direct connection: one oversized read would otherwise fail the payments of all callers that share it.
+A failed read at first held up no write, so that one oversized read failed no payment of other callers on its connection. [It does now](bugs/write-overtakes-failed-read.md).
 A library that re-sends `RELEASE` and `HOLD` on a new connection makes two new requests. Storing `NOHOLD` would prevent that, but also the documented later `HOLD`.

@@ -179,7 +179,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 		}
 		group.addFailure(NewFailure(request.call, err))
 	default:
-		group.Stream.RecordRejection(request.call.IsWrite())
+		group.Stream.RecordRejection()
 		group.addFailure(NewFailure(request.call, err))
 	}
 	return true

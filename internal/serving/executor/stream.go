@@ -70,11 +70,11 @@ func (s *Stream) SetAwaitingInput(isAwaiting bool) { s.mayHaveUnreadInput.Store(
 func (s *Stream) IsResumable() bool { return s.isResumable.Load() }
 
 // RecordRejection keeps the rest of the burst from writing, after a request has failed for a lack of resources. The retry of a
-// write must precede the later requests. So must that of a read on a resumable stream, whose client repeats it if the reply is lost.
-func (s *Stream) RecordRejection(isWrite bool) {
+// write must precede the later requests, and that of a read must not see them.
+func (s *Stream) RecordRejection() {
 	if s.isResumable.Load() {
 		s.RefuseWrites()
-	} else if isWrite {
+	} else {
 		raiseTo(&s.firstBurstAfterRejection, s.burst.Load()+1)
 	}
 }

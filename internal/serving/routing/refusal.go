@@ -9,9 +9,9 @@ import (
 	"example.com/cascade/internal/model/errorcode"
 )
 
-// This file keeps the order around a write that a working primary has refused without storing a result.
+// This file keeps the order around a request that a working primary has refused without storing a result.
 //
-// A lack of space, memory or a readable disk is a rejection. The caller repeats that write, so the later writes of its
+// A lack of space, memory or a readable disk is a rejection. The caller repeats that request, so the later writes of its
 // batch get the same refusal. A channel, the clock or an import refuses one payment, and the later writes run. They must
 // not do so before the refusal is stored or has arrived, or the retry after a lost reply could execute behind them.
 
@@ -22,7 +22,7 @@ const refusalStorageDuration = 10 * time.Second
 // errUnstoredRefusal ends an attempt without a failure of the primary.
 var errUnstoredRefusal = errors.New("the primary has refused a payment that has no number")
 
-// rejection is the first rejected write of a batch.
+// rejection is the first rejected request of a batch.
 type rejection struct {
 	index int
 	// reply is the node's, for the later writes.
@@ -33,17 +33,17 @@ type rejection struct {
 
 // recordRefusalLocked takes the reply to each request of the attempt.
 func (q *queue) recordRefusalLocked(request *Request, reply []byte) {
-	if !request.IsWrite {
-		return
-	}
 	switch code := ParseErrorCode(reply); code {
 	case errorcode.DiskFull, errorcode.OutOfMemory, errorcode.IOError:
 		if request.batch != nil && !request.IsRejected() {
 			reason := getErrorMessage(reply)[len(code):]
 			request.batch.getOrigin().firstRejection.Store(&rejection{index: request.batchIndex,
-				reply: EncodeError(code.Sprintf("an earlier write of the pipeline was refused:%s", reason))})
+				reply: EncodeError(code.Sprintf("an earlier request of the pipeline was refused:%s", reason))})
 		}
 	case errorcode.Channel, errorcode.Clock, errorcode.Importing:
+		if !request.IsWrite {
+			return
+		}
 		if q.storesRefusalsUntil = time.Now().Add(refusalStorageDuration); request.number.session == nil && q.attempt.stopCause == nil {
 			q.attempt.stopCause = errUnstoredRefusal
 		}
@@ -75,7 +75,7 @@ func (q *queue) markNumberedPrefixLocked() {
 	}
 }
 
-// IsRejected reports whether the request is, or follows, a write of its Batch that was rejected. Any goroutine may call it.
+// IsRejected reports whether the request is, or follows, a request of its Batch that was rejected. Any goroutine may call it.
 func (r *Request) IsRejected() bool { return r.findRejection() != nil }
 
 func (r *Request) findRejection() *rejection {
@@ -88,7 +88,7 @@ func (r *Request) findRejection() *rejection {
 	return nil
 }
 
-// GetRejectionDeliveryTime returns from when the client can know that a write was rejected, or nil if none was or it cannot yet.
+// GetRejectionDeliveryTime returns from when the client can know that a request was rejected, or nil if none was or it cannot yet.
 func (b *Batch) GetRejectionDeliveryTime() *time.Time {
 	if first := b.getOrigin().firstRejection.Load(); first != nil {
 		return first.deliveredAt.Load()

@@ -128,7 +128,7 @@ func (q *forwardQueue) handleReply(request *forwardedRequest) {
 	if request.Reply == nil || request.IsSkipped() {
 		request.exchange.Stream.RefuseBurst()
 	} else if request.IsRejected() {
-		request.exchange.Stream.RecordRejection(request.IsWrite)
+		request.exchange.Stream.RecordRejection()
 	}
 	q.deliverReplies()
 	q.sendRequests()

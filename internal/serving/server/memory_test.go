@@ -112,7 +112,7 @@ func TestTransactionThatReadsTooMuchIsRefused(t *testing.T) {
 		c.send("SET {a} " + largeValue).expectReplies("OK")
 		f.Promote(3) // The new overlay lacks the value, so the executor must read storage.
 		c.send("MULTI", "INCR {a}n", "EXISTS"+strings.Repeat(" {a}", 2000), "EXEC", "INCR {a}n", "STRLEN {a}").
-			expectReplies("OK", "QUEUED", "QUEUED", "-UNCERTAIN cause=oom this attempt did nothing, and another may execute; send the request again unchanged: it reads more", "-UNAVAILABLE An earlier write", "262144")
+			expectReplies("OK", "QUEUED", "QUEUED", "-UNCERTAIN cause=oom this attempt did nothing, and another may execute; send the request again unchanged: it reads more", "-UNAVAILABLE An earlier request", "262144")
 		c.send("INCR {a}n").expectReplies("1")
 	})
 }
@@ -161,4 +161,13 @@ func TestIdleConnectionsKeepNoLargeBuffers(t *testing.T) {
 	if connectionSize > maxGrowth {
 		t.Errorf("an idle connection has grown by size=%d, expected at most %d", connectionSize, maxGrowth)
 	}
+}
+
+func TestNoWriteOvertakesOversizedRead(t *testing.T) {
+	runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
+		c := f.connect()
+		c.send("SET {a} " + largeValue).expectReplies("OK")
+		c.send("MGET"+strings.Repeat(" {a}", 100), "DEL {a}", "STRLEN {a}").expectReplies("-OOM", "-UNAVAILABLE An earlier request", "262144")
+		c.send("DEL {a}").expectReplies("1")
+	})
 }

@@ -31,7 +31,7 @@ var refusals = map[executor.Reason]refusal{
 	executor.ReasonFenced:           {"order", errorcode.TryAgain, errorcode.FencedText},
 	executor.ReasonPrecedesWrite:    {"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"},
 	executor.ReasonOvertaken:        {"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"},
-	executor.ReasonFollowsRejection: {"order", errorcode.Unavailable, "An earlier write of the pipeline was refused; the request was not executed"},
+	executor.ReasonFollowsRejection: {"order", errorcode.Unavailable, "An earlier request of the pipeline was refused; the request was not executed"},
 	executor.ReasonDiskFull:         {label: "disk_full", code: errorcode.DiskFull},
 	executor.ReasonChannel:          {label: "channel", code: errorcode.Channel},
 	executor.ReasonClock:            {label: "clock", code: errorcode.Clock},

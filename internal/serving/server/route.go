@@ -105,11 +105,14 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		r.refuse("stale", errorcode.Stale, "This replica has refused a write of the connection; send SCAN to the primary, or on a new connection")
 	}
 	if err != nil {
-		if call.IsWrite() && !r.pipeline.stream.IsResumable() {
+		failure := executor.NewFailure(call, err)
+		if r.pipeline.stream.IsResumable() {
+			r.pipeline.stream.RecordRejection()
+		} else if failure.Reason != executor.ReasonMoved {
 			r.pipeline.drain() // The rejection must not extend to the earlier requests.
+			r.pipeline.stream.RecordRejection()
 		}
-		r.pipeline.stream.RecordRejection(call.IsWrite())
-		r.pipeline.refuser.writeFailure(r.replies, executor.NewFailure(call, err))
+		r.pipeline.refuser.writeFailure(r.replies, failure)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestNoWriteOvertakesOneThatFullDiskRefused(t *testing.T) {
 		direct.send("HSET {a}open order 1").expectReplies("1")
 		s.former.Follow(2, "other")
 		s.successor.isDiskFull.Store(true)
-		for c, refusal := range map[*client]string{direct: "-UNAVAILABLE An earlier write", forwarded: "-UNCERTAIN cause=diskfull"} {
+		for c, refusal := range map[*client]string{direct: "-UNAVAILABLE An earlier request", forwarded: "-UNCERTAIN cause=diskfull"} {
 			c.send("HSET {a}done order 1", "HDEL {a}open order", "DEL {a}done", "HGET {a}open order")
 			time.Sleep(100 * time.Millisecond)
 			c.expectReplies("-UNCERTAIN cause=diskfull", refusal, refusal, "1")
