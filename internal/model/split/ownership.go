@@ -124,3 +124,13 @@ func (o *Ownership) TranslateToken(token gtid.Token) (gtid.GTID, bool) {
 	}
 	return token.GTID, true
 }
+
+// MayBeForeign reports whether TranslateToken takes token for the fork, although sourceEpoch, the latest known
+// of the token's shard, does not show the forced failover that it would stem from. o may be nil.
+func (o *Ownership) MayBeForeign(token gtid.Token, sourceEpoch gtid.Epoch) bool {
+	fork, generation := o.FindAncestorFork(token.Shard), token.Epoch.Generation()
+	if fork == nil || fork.IsImposed || generation <= fork.Last.Epoch.Generation() {
+		return false
+	}
+	return generation > sourceEpoch.Generation() || token.Epoch.IsForeignTo(sourceEpoch) || sourceEpoch.IsForeignTo(token.Epoch)
+}

@@ -47,6 +47,27 @@ func TestChildAcceptsTokensOfItsSource(t *testing.T) {
 	})
 }
 
+func TestLaterGenerationOfAnotherClusterIsNotTakenForTheFork(t *testing.T) {
+	runReplica(t, func(f *fixture) {
+		fork := split.Fork{Split: split.Split{Child: 1, Slots: hashslot.Ranges{{First: 15495, Last: 15495}}}, Last: gtid.GTID{Epoch: 1, Sequence: 2}}
+		f.Update(func(progress *shard.Progress) {
+			progress.CommittedOwnership = split.NewOwnership(1, 1, []split.Fork{fork})
+		})
+		ownEpoch := fork.Last.Epoch.NextGeneration() + 1<<30
+		var requests []string
+		for _, epoch := range []gtid.Epoch{ownEpoch - 1<<29, ownEpoch, ownEpoch + 9, ownEpoch + 1<<29, ownEpoch.NextGeneration() + 1<<30} {
+			requests = append(requests, fmt.Sprintf("READAFTER {a} 0:%d:500 GET {a}", epoch))
+		}
+		f.connect().send(requests[1]).expectReplies("-STALE")
+		routes := f.routes.Load().Clone()
+		routes.Shards[0].Epoch = ownEpoch + 3
+		f.routes.Store(routes)
+		for index, expected := range []string{"-STALE", "1", "1", "-STALE", "-STALE"} {
+			f.connect().send(requests[index]).expectReplies(expected)
+		}
+	})
+}
+
 func TestReplicaWithoutForkDoesNotDenyTokenOfChild(t *testing.T) {
 	runReplica(t, func(f *fixture) {
 		request := fmt.Sprintf("READAFTER {a} 2:%d:9 GET {a}", gtid.Epoch(2).DrawForkEpoch())

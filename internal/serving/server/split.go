@@ -106,7 +106,7 @@ func (r *router) translateToken(call *command.Call, token gtid.Token, receivedAt
 		return token.GTID, ownership != nil && r.server.options.Engine.Applied().History.MayContain(token.GTID)
 	}
 	if id, isFound := translate(); isFound {
-		return id, true
+		return id, r.checkTokenOrigin(token)
 	}
 	if routes := r.getRoutes(); token.Epoch.IsForked() || len(routes.Shards) > routes.Slots.InitialShardCount {
 		if !r.waitUntilCurrent(receivedAt) {
@@ -117,9 +117,23 @@ func (r *router) translateToken(call *command.Call, token gtid.Token, receivedAt
 			return gtid.GTID{}, false
 		}
 		if id, isFound := translate(); isFound {
-			return id, true
+			return id, r.checkTokenOrigin(token)
 		}
 	}
 	r.refuse("token", errorcode.Generic, "token=%s is not from the key's shard=%d", token, r.server.options.Shard)
 	return gtid.GTID{}, false
+}
+
+// checkTokenOrigin reports whether the routes support the translation of token, and otherwise replies. They may lag behind a forced failover.
+func (r *router) checkTokenOrigin(token gtid.Token) bool {
+	var sourceEpoch gtid.Epoch
+	if routes := r.getRoutes(); token.Shard >= 0 && token.Shard < len(routes.Shards) {
+		sourceEpoch = routes.Shards[token.Shard].Epoch
+	}
+	if !r.server.executor.Progress().CommittedOwnership.MayBeForeign(token, sourceEpoch) {
+		return true
+	}
+	r.server.options.VerifyRoutes()
+	r.refuse("stale", errorcode.Stale, "token=%s is of another cluster, or of a forced failover that this node does not know; its shard has epoch=%d", token, sourceEpoch)
+	return false
 }
