@@ -69,6 +69,7 @@ func (i *Interpreter) FlushOutbox(transaction Transaction) {
 			end.Journal = e.putJournal(reservedOutbound, end.ID, end.unflushed, end.Sent.Number, end.Journal, end.DisplacementCount)
 			index := chunkIndex{end.Sent, end.Journal, end.hasLegs, end.sequences}
 			e.putElement(appendNumberedKey(e.elementKeyBuffer[:0], prefixChunk, end.ID, end.Sent.Number), index.append(e.writeBuffer[:0]))
+			end.recentChunks.add(end.unflushed.Previous.Number, index, end.DisplacementCount, end.Settled.Number)
 			end.unflushed.Entries, end.sequences, end.lastSequence, end.hasLegs = end.unflushed.Entries[:0], end.sequences[:0], 0, false
 		}
 	}

@@ -2,9 +2,12 @@ package command
 
 import (
 	"cmp"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
@@ -23,9 +26,12 @@ var ErrJournalExpired = errors.New("the channel's journal has expired")
 func newJournalKey(kind byte, id channel.ID, last uint64, timeMs int64) []byte {
 	var uuid []byte
 	if timeMs < 0 {
-		uuid = fmt.Append(nil, timeMs)
+		uuid = strconv.AppendInt(nil, timeMs, 10)
 	} else if timeMs > 0 {
-		uuid = fmt.Appendf(nil, "%08x-%04x-7000-8000-000000000000", timeMs>>16, timeMs&0xffff)
+		var buffer [36]byte
+		var digits [8]byte
+		binary.BigEndian.PutUint64(digits[:], uint64(timeMs)) // A UUIDv7 has 48 bits for it.
+		uuid = append(hex.AppendEncode(append(hex.AppendEncode(buffer[:0], digits[2:6]), '-'), digits[6:]), "-7000-8000-000000000000"...)
 	}
 	return newReservedKey(kind, paymentRoute{id, last}, uuid)
 }

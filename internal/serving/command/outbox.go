@@ -55,8 +55,9 @@ type outboundEnd struct {
 	// isDestinationFull is IsDiskFull of the last settled receipt.
 	isDestinationFull bool
 	// entryBlock is the memory of the next entries. They outlive their transactions, and so share none with another channel's.
-	entryBlock []byte
-	payloads   payloadBacklog
+	entryBlock   []byte
+	payloads     payloadBacklog
+	recentChunks chunkCache
 }
 
 // savedEnd is an end as a transaction has found it.

@@ -103,7 +103,7 @@ func (e *execution) findPosition(head *channel.Outbound, number uint64) (channel
 		return head.Settled, nil
 	}
 	var chunk chunkIndex
-	err := listChunks(e.reader, head.ID, number-1, false, func(index chunkIndex) bool {
+	err := e.listUnsettledChunks(head.ID, number-1, func(index chunkIndex) bool {
 		chunk = index
 		return false
 	})
@@ -121,7 +121,7 @@ func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Recei
 		return nil
 	}
 	var chunks []chunkIndex
-	err := listChunks(e.reader, head.ID, previous, false, func(index chunkIndex) bool {
+	err := e.listUnsettledChunks(head.ID, previous, func(index chunkIndex) bool {
 		chunks = append(chunks, index)
 		return index.end.Number < applied && len(chunks) < maxSettledChunkCount
 	})
