@@ -125,7 +125,16 @@ func NewBarrierCall() *Call {
 // NewLoadCall returns a call that reads about maxSize bytes of the unsettled entries of the channel id after the number after.
 // It is for ExecuteRead on committed state, because it may read the disk for each entry.
 func NewLoadCall(id channel.ID, after uint64, maxSize int) *Call {
-	return newChannelCall("cascade.load", commandspec.FlagReadOnly, func(e *execution, result *ChannelResult) (err error) {
+	return newLoadCall(commandspec.FlagReadOnly, id, after, maxSize)
+}
+
+// NewUnappliedLoadCall is NewLoadCall for the executor, which has in memory the entries that storage has yet to apply.
+func NewUnappliedLoadCall(id channel.ID, after uint64, maxSize int) *Call {
+	return newLoadCall(flagsAlwaysAccepted, id, after, maxSize)
+}
+
+func newLoadCall(flags commandspec.Flags, id channel.ID, after uint64, maxSize int) *Call {
+	return newChannelCall("cascade.load", flags, func(e *execution, result *ChannelResult) (err error) {
 		if result.Entries, err = loadEntries(e.reader, id, after, maxSize); len(result.Entries) > 0 {
 			for entry := range channel.Entries(result.Entries[0].Encoded).List() {
 				record, _, _ := readPaymentRecord(e.reader, entry.Key) // The time only informs, so a missing one stops no delivery.

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -104,6 +105,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 // HandleEntries takes committed entries, and keeps them.
 func (d *Dispatcher) HandleEntries(entries []channel.Queued) {
 	for _, entry := range entries {
+		tracepoint.RecordEntries(tracepoint.EntryCommitted, d.options.Shard, entry.Destination, entry.Position.Number-1, entry.Position.Number)
 		d.getSender(entry.Destination).enqueue(entry)
 	}
 	for _, entry := range entries {

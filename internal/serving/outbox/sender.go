@@ -3,6 +3,7 @@ package outbox
 import (
 	"time"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/serving/command"
 )
@@ -10,13 +11,8 @@ import (
 const (
 	// maxDeliverySize bounds a delivery without its last entry.
 	maxDeliverySize = 128 << 10
-	// maxQueueSize bounds a channel's entries in memory. Later ones are loaded from the outbox, loadSize bytes at a time.
-	maxQueueSize = 8 << 20
-	loadSize     = 256 << 10
 	// A channel delivers no entry while maxUnsettledCount rejections await their refunds, because each receipt lists them all.
 	maxUnsettledCount = 2048
-	// queuedOverhead is the memory of a channel.Queued without its encoding.
-	queuedOverhead = 64
 	// The delay after a failure doubles from TickInterval up to maxRetryDelay.
 	maxRetryDelay = 500 * time.Millisecond
 	// An empty delivery compares the ends of a channel that is stopped, or idle.
@@ -24,6 +20,12 @@ const (
 	idleProbeInterval    = 10 * time.Second
 	// settlementDelay lets one transaction settle many credits, unless a client waits for one.
 	settlementDelay = 50 * time.Millisecond
+	// A receipt does not wait for the commit of an earlier one's settlement, unless maxSettlementCount are in progress.
+	maxSettlementCount = 4
+	// While maxEagerFlightCount deliveries are unanswered, fewer than minEagerEntryCount entries wait for
+	// a receipt or a tick. A destination that becomes slow thus gets fewer deliveries, which cost it less.
+	maxEagerFlightCount = 3
+	minEagerEntryCount  = 32
 )
 
 // sender drives the channel to one destination.
@@ -39,10 +41,13 @@ type sender struct {
 	// delivered ends the entries that the destination has decided, and queue continues it without a gap.
 	delivered channel.Position
 	queue     []channel.Queued
-	queueSize int
+	// later holds consecutive entries that follow a gap after queue, until loads have filled it. queueSize includes laterSize.
+	later                []channel.Queued
+	queueSize, laterSize int
 	// sentCount entries of queue are in the flights of window.
 	sentCount int
 	window    window
+	sentAt    time.Duration
 	isLoading bool
 	loadAt    time.Duration
 	// waitingSince is when delivered last advanced, or fell behind last.
@@ -61,9 +66,11 @@ type sender struct {
 	retryAt, probeAt time.Duration
 
 	// unsettled is the newest receipt, until a settlement has applied it.
-	unsettled  *timedReceipt
-	settleAt   time.Duration
-	isSettling bool
+	unsettled *timedReceipt
+	settleAt  time.Duration
+	// settlementCount settlements are in progress. settling is the receipt of the last one that has started.
+	settlementCount int
+	settling        *timedReceipt
 	// agreedAt is the requestedAt of the last receipt that a settlement has found to agree, if hasAgreed.
 	agreedAt  time.Duration
 	hasAgreed bool
@@ -105,32 +112,11 @@ func (s *sender) getSettlementDelay() time.Duration {
 	return s.dispatcher.now - s.unsettledSince
 }
 
-// getQueueLimit returns the size at which the queue takes no further entry. Channels that are stuck cannot lower it below an even part of the budget.
-func (s *sender) getQueueLimit() int {
-	d := s.dispatcher
-	return min(max(d.options.MemoryBudget/len(d.channels), d.options.MemoryBudget-d.queueSize+s.queueSize, 2), maxQueueSize)
-}
-
-func (s *sender) addQueueSize(change int) {
-	s.queueSize += change
-	s.dispatcher.queueSize += change
-}
-
 func (s *sender) raiseLast(number uint64) {
 	if s.last == s.delivered.Number {
 		s.waitingSince = s.dispatcher.now
 	}
 	s.last = max(s.last, number)
-}
-
-func (s *sender) enqueue(entry channel.Queued) {
-	if s.raiseLast(entry.Position.Number); entry.GetKind() != channel.KindCredit {
-		s.lastLeg = max(s.lastLeg, entry.Position.Number)
-	}
-	if s.hasHead && entry.Position.Number == s.getPosition(len(s.queue)).Number+1 && s.queueSize < s.getQueueLimit() {
-		s.queue = append(s.queue, entry)
-		s.addQueueSize(len(entry.Encoded) + queuedOverhead)
-	}
 }
 
 func (s *sender) updateHead(head channel.Outbound) {
@@ -142,30 +128,34 @@ func (s *sender) updateHead(head channel.Outbound) {
 	}
 	if head.DisplacementCount > s.head.DisplacementCount {
 		s.head, s.last = head, head.Sent.Number
+		s.dropLater(len(s.later))
 		s.forgetUnsettled()
 	}
 	if s.raiseLast(head.Sent.Number); head.Stop.NeedsRepair() {
 		s.waits = nil // A repair may give their numbers to other payments. They end at their timeouts.
 	}
 	if head.Settled.Number > s.head.Settled.Number {
+		tracepoint.RecordEntries(tracepoint.SettlementCommitted, s.id.Source, s.id.Destination, s.head.Settled.Number, head.Settled.Number)
 		s.unsettledSince = s.dispatcher.now
 	}
 	if s.head, s.hasHead = head, true; head.Settled.Number > s.delivered.Number {
 		s.advanceDelivered(head.Settled)
 	}
+	s.joinLater()
 	s.resolveWaits()
 }
 
 func (s *sender) forgetUnsettled() {
 	s.delivered, s.queue, s.verifiedNumber = s.head.Settled, nil, 0
-	s.addQueueSize(-s.queueSize)
+	s.addQueueSize(s.laterSize - s.queueSize)
 	s.forgetFlights(0)
 }
 
 func (s *sender) advanceDelivered(position channel.Position) {
+	tracepoint.RecordEntries(tracepoint.ReceiptReceived, s.id.Source, s.id.Destination, s.delivered.Number, position.Number)
 	count := int(min(position.Number-s.delivered.Number, uint64(len(s.queue))))
 	for _, entry := range s.queue[:count] {
-		s.addQueueSize(-len(entry.Encoded) - queuedOverhead)
+		s.addQueueSize(-getQueuedSize(entry))
 	}
 	if s.delivered.Number <= s.head.Settled.Number {
 		s.unsettledSince = s.dispatcher.now
@@ -206,22 +196,39 @@ func (s *sender) advance() {
 	if s.window.hasTimedOut(now) {
 		s.recordFailure()
 	}
-	if s.unsettled != nil && !s.isSettling && now >= s.settleAt {
+	if s.unsettled != nil && now >= s.settleAt && s.maySettle() {
 		s.settle()
 	}
 	if now < s.retryAt {
 		return
 	}
 	// While a channel fails, one delivery at a time finds out when it works again.
-	for s.head.Stop == "" && !s.awaitsRefunds() && s.sentCount < min(len(s.queue), s.window.maxEntryCount) && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) {
+	for s.head.Stop == "" && !s.awaitsRefunds() && s.hasEntriesToSend() && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) {
 		s.send(min(min(len(s.queue), s.window.maxEntryCount)-s.sentCount, channel.MaxDeliveryCount))
 	}
-	if s.window.isEmpty() && now >= s.probeAt && !s.isSettling {
+	if s.window.isEmpty() && now >= s.probeAt && s.settlementCount == 0 {
 		s.send(0)
 	}
-	if s.head.Stop == "" && !s.isLoading && now >= s.loadAt && s.getPosition(len(s.queue)).Number < s.last && s.queueSize < s.getQueueLimit()/2 {
-		s.load()
+	if s.head.Stop == "" && !s.isLoading && now >= s.loadAt && s.getPosition(len(s.queue)).Number < s.last && s.queueSize-s.laterSize < s.getQueueLimit()/2 {
+		s.load(false)
 	}
+}
+
+func (s *sender) hasEntriesToSend() bool {
+	if s.window.countFlights() >= maxEagerFlightCount && len(s.queue)-s.sentCount < minEagerEntryCount && s.sentAt == s.dispatcher.now {
+		return false
+	}
+	return s.sentCount < min(len(s.queue), s.window.maxEntryCount)
+}
+
+// maySettle lets a settlement overlap others only if its receipt continues theirs in the same history. They may then execute in any order.
+func (s *sender) maySettle() bool {
+	if s.settlementCount == 0 {
+		return true
+	}
+	next, previous := s.unsettled, s.settling
+	return s.settlementCount < maxSettlementCount && s.head.Stop == "" && s.failureCount == 0 && !next.IsFenced && !previous.IsFenced &&
+		next.CreditedAt.Epoch == previous.CreditedAt.Epoch && next.Applied.Number > previous.Applied.Number
 }
 
 // send delivers up to maxCount entries after those in flight.
@@ -237,36 +244,14 @@ func (s *sender) send(maxCount int) {
 	if s.probeAt = d.now + idleProbeInterval; s.head.Stop != "" {
 		s.probeAt = d.now + stoppedProbeInterval
 	}
+	tracepoint.RecordEntries(tracepoint.DeliverySent, s.id.Source, s.id.Destination, previous.Number, end.Number)
 	d.lastSerial++
-	s.sentCount += count
+	s.sentCount, s.sentAt = s.sentCount+count, d.now
 	s.window.addFlight(flight{d.lastSerial, previous.Number, end.Number, d.now})
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
 	d.options.Effects.Send(channel.Delivery{
 		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch,
 		CededSlots: d.cededSlots, HasAgreedEverywhere: d.hasAgreedEverywhere, HeirRanges: d.heirRanges[s.id.Destination], Previous: previous, Entries: entries,
-	})
-}
-
-func (s *sender) load() {
-	s.isLoading = true
-	end := s.getPosition(len(s.queue)).Number
-	s.dispatcher.execute(command.NewLoadCall(s.id, end, loadSize), func(result *command.ChannelResult) {
-		if s.isLoading = false; result != nil {
-			if !s.hasLoaded && end == s.delivered.Number {
-				s.backlogTimeMs = result.FirstEntryTimeMs
-			}
-			s.hasLoaded = s.hasLoaded || len(result.Entries) > 0
-			for _, entry := range result.Entries {
-				// A later entry may be a later primary's, whose frame's time this node's clock has not passed.
-				if entry.Position.Number <= s.last {
-					s.enqueue(entry)
-				}
-			}
-		}
-		if s.getPosition(len(s.queue)).Number == end { // Storage may not have applied them yet.
-			s.loadAt = s.dispatcher.now + TickInterval
-		}
-		s.advance()
 	})
 }
 
@@ -317,9 +302,9 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 
 func (s *sender) settle() {
 	receipt := s.unsettled
-	s.isSettling, s.unsettled = true, nil
+	s.settlementCount, s.settling, s.unsettled = s.settlementCount+1, receipt, nil
 	s.dispatcher.execute(command.NewSettlementCall(receipt.Receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
-		if s.isSettling = false; result == nil {
+		if s.settlementCount--; result == nil {
 			s.endWaitsUpTo(receipt.Applied.Number) // A former primary will never store their outcomes.
 			s.retrySettlement(receipt, s.dispatcher.now+settlementDelay)
 			return
@@ -340,6 +325,9 @@ func (s *sender) settle() {
 		if result.HasAgreed {
 			s.agreedAt, s.hasAgreed = receipt.requestedAt, true
 		}
+		if result.HasAgreed && head.Settled.Number > s.delivered.Number { // The destination was only ahead, as after a change of primary.
+			s.failureCount, s.retryAt = 0, 0
+		}
 		if head.Stop != "" {
 			s.forgetFlights(stoppedProbeInterval)
 		} else if s.head.Stop != "" || head.CreditedAt.Epoch.Generation() != s.head.CreditedAt.Epoch.Generation() {
@@ -352,7 +340,7 @@ func (s *sender) settle() {
 
 // retrySettlement prefers a newer receipt, if one has arrived.
 func (s *sender) retrySettlement(receipt *timedReceipt, at time.Duration) {
-	if s.settleAt = at; s.unsettled == nil {
+	if s.settleAt = at; s.unsettled == nil && s.settling == receipt {
 		s.unsettled = receipt
 	}
 }

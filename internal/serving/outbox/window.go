@@ -37,7 +37,9 @@ func newWindow() window { return window{maxEntryCount: maxWindowSize, timeout: m
 
 func (w *window) isEmpty() bool { return len(w.flights) == w.abandonedCount }
 
-func (w *window) isFull() bool { return len(w.flights)-w.abandonedCount >= maxFlightCount }
+func (w *window) countFlights() int { return len(w.flights) - w.abandonedCount }
+
+func (w *window) isFull() bool { return w.countFlights() >= maxFlightCount }
 
 func (w *window) hasTimedOut(now time.Duration) bool { return !w.isEmpty() && now >= w.timeoutAt }
 
