@@ -24,7 +24,7 @@ const (
 	standbyPeriod = time.Minute
 	// A stream stays open for idleTimeout after it was last needed, because further elections tend to follow one.
 	idleTimeout = time.Minute
-	// Streams to voters that the routes do not show as primaries are opened at dialRate a second, beyond dialBurst.
+	// Streams that are only kept in reserve are opened at dialRate a second, beyond dialBurst.
 	dialBurst = 64
 	dialRate  = 50
 	// searchDelay is how long only the primary of the routes is asked while no payment waits.
@@ -41,8 +41,10 @@ const (
 type destination struct {
 	id    channel.ID
 	links []*link
-	// primary is the link that has announced the highest epoch, or nil since lostAt.
-	primary *link
+	// streams has those of links that are open, and those that the shard's voters have dialed.
+	streams []*stream
+	// primary is a stream that has announced the highest epoch, or nil since lostAt.
+	primary *stream
 	// These are uptimes. Streams to all voters are kept before standbyUntil.
 	lostAt, standbyUntil, checkAt time.Duration
 	// routedPrimary is the last one in the routes. expectedAt is the uptime at which that changed, or the term began.
@@ -56,9 +58,6 @@ type link struct {
 	stop context.CancelFunc
 	// neededAt is an uptime.
 	neededAt time.Duration
-	// queue and leaderEpoch are those of the present stream.
-	queue       messageQueue
-	leaderEpoch gtid.Epoch
 }
 
 func (s *Service) getDestination(shardID int) *destination {
@@ -68,13 +67,23 @@ func (s *Service) getDestination(shardID int) *destination {
 	return s.destinations[shardID]
 }
 
-func (s *Service) closeStreams() {
+// stopLinks closes the streams that this node has dialed.
+func (s *Service) stopLinks() {
 	for _, target := range s.destinations {
 		for _, l := range target.links {
 			l.stop()
 		}
+		target.links, target.standbyUntil = nil, 0
 	}
-	clear(s.destinations)
+}
+
+func (s *Service) announceEpoch(epoch gtid.Epoch) {
+	s.leaderEpoch = epoch
+	for _, target := range s.destinations {
+		for _, opened := range target.streams {
+			opened.announceEpoch(epoch)
+		}
+	}
 }
 
 // reportOpenStreams tells the dispatcher of the primaries that an earlier term has found.
@@ -98,7 +107,7 @@ func (t *term) Send(delivery channel.Delivery) {
 	}
 	if target.primary != nil {
 		delivery.Time = t.service.options.Clock.ReadHybrid().UnixNano()
-		target.primary.queue.add(&delivery)
+		target.primary.sendDelivery(&delivery)
 	}
 }
 
@@ -125,7 +134,7 @@ func (s *Service) updateLinks(target *destination, route topology.ShardRoute, no
 	isSearching := target.primary == nil && now-target.lostAt >= searchDelay
 	needsAll := now < target.standbyUntil || isSearching
 	isNeeded := func(node topology.NodeSpec) bool {
-		return node.Role == shard.RoleVoter && (needsAll || node.ID == route.Primary || target.primary != nil && node.ID == target.primary.node.ID)
+		return node.Role == shard.RoleVoter && (needsAll || node.ID == route.Primary || target.primary != nil && node.ID == target.primary.nodeID)
 	}
 	target.links = slices.DeleteFunc(target.links, func(l *link) bool {
 		node, _ := route.FindNode(l.node.ID)
@@ -138,9 +147,11 @@ func (s *Service) updateLinks(target *destination, route topology.ShardRoute, no
 		}
 		return isObsolete
 	})
+	// A new primary can use the streams that the other shards have kept to it, so its own are not urgent.
+	lacksPrimary := target.primary == nil || target.primary.leaderEpoch < route.Epoch
 	for _, node := range route.Nodes {
 		if isNeeded(node) && !slices.ContainsFunc(target.links, func(l *link) bool { return l.node.ID == node.ID }) &&
-			(node.ID == route.Primary || s.allowDial(isSearching)) {
+			(node.ID == route.Primary && lacksPrimary || s.allowDial(isSearching)) {
 			ctx, stop := context.WithCancel(s.ctx)
 			added := &link{node: node, stop: stop, neededAt: now}
 			target.links = append(target.links, added)
@@ -154,21 +165,33 @@ func (s *Service) allowDial(isSearching bool) bool {
 	return (isSearching || s.dialLimiter.Tokens() > dialBurst/2) && s.dialLimiter.Allow()
 }
 
-// setLeaderEpoch records what the stream of l has announced, and moves the deliveries to the newest primary.
-func (s *Service) setLeaderEpoch(target *destination, l *link, queue messageQueue, epoch gtid.Epoch) {
-	hasChanged := l.leaderEpoch != epoch
-	l.queue, l.leaderEpoch = queue, epoch
+// setLeaderEpoch records what opened has announced, and moves the deliveries to the newest primary.
+func (s *Service) setLeaderEpoch(target *destination, opened *stream, epoch gtid.Epoch) {
+	if opened.leaderEpoch == epoch {
+		return
+	}
+	opened.leaderEpoch = epoch
 	previous := target.primary
-	target.primary = nil
-	for _, candidate := range target.links {
+	if previous != nil && previous.leaderEpoch == 0 {
+		target.primary = nil
+	}
+	for _, candidate := range target.streams {
 		if candidate.leaderEpoch != 0 && (target.primary == nil || candidate.leaderEpoch > target.primary.leaderEpoch) {
 			target.primary = candidate
 		}
 	}
 	if target.primary == nil && previous != nil {
 		target.lostAt = s.getUptime()
-	} else if s.term != nil && (target.primary != previous || target.primary == l && hasChanged) {
+	} else if s.term != nil && (target.primary != previous || target.primary == opened) {
 		s.term.dispatcher.HandleReconnect(target.id.Destination)
+	}
+}
+
+// followStream takes a stream on which a delivery has arrived. Two primaries may have two streams.
+// The higher shard uses the one that the lower has chosen, so that its deliveries and receipts share packets.
+func (d *destination) followStream(opened *stream) {
+	if d.id.Source > d.id.Destination && d.primary != nil && d.primary.leaderEpoch == opened.leaderEpoch {
+		d.primary = opened
 	}
 }
 
@@ -177,7 +200,7 @@ func (s *Service) runLink(ctx context.Context, target *destination, l *link) {
 		startedAt := time.Now()
 		err := s.runStream(ctx, target, l)
 		s.update(func() {
-			if s.setLeaderEpoch(target, l, nil, 0); s.term == nil { // Only a term follows the routes.
+			if s.term == nil { // Only a term follows the routes.
 				l.stop()
 				target.links = slices.DeleteFunc(target.links, func(other *link) bool { return other == l })
 			}
@@ -193,65 +216,46 @@ func (s *Service) runLink(ctx context.Context, target *destination, l *link) {
 }
 
 func (s *Service) runStream(ctx context.Context, target *destination, l *link) error {
-	options := &s.options
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	dialing, cancelDialing := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDialing()
-	connection, err := options.Dial(dialing, l.node.AdminAddress)
+	connection, err := s.options.Dial(dialing, l.node.AdminAddress)
 	if err != nil {
 		return err
 	}
-	queue := make(messageQueue, maxQueuedCount)
-	go writeMessages(ctx, connection, queue)
-	reader := &messageReader{input: bufio.NewReader(connection)}
-	server, err := s.upgradeConnection(connection, reader.input, target.id, l.node.AdminAddress)
-	for err == nil {
-		var received answer
-		if err = connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err == nil {
-			err = reader.read(&received)
-		}
-		// A receipt causes refunds, so it needs the same proof as a delivery.
-		if err == nil {
-			err = server.checkVoter(options.GetRoutes(), target.id.Destination)
-		}
-		switch receipt := received.Receipt; {
-		case err != nil:
-		case receipt == nil:
-			s.update(func() { s.setLeaderEpoch(target, l, queue, received.LeaderEpoch) })
-		case receipt.ID == target.id:
-			options.Clock.ObserveHybrid(time.Unix(0, receipt.Time))
-			s.update(func() {
-				if s.term != nil {
-					s.term.dispatcher.HandleReceipt(*receipt)
-				}
-			})
-		}
+	socket := network.GetSocket(connection)
+	defer func() { _ = socket.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	opened, err := s.upgradeConnection(connection, target.id, l.node)
+	if err != nil {
+		return err
 	}
-	return err
+	return s.serveStream(ctx, target.id.Destination, opened)
 }
 
-// upgradeConnection turns connection into a stream of the channel id, and returns the identity of its other end.
-func (s *Service) upgradeConnection(connection net.Conn, input *bufio.Reader, id channel.ID, address string) (peerIdentity, error) {
-	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, fmt.Sprintf("http://%s%s?source=%d&destination=%d", address, Path, id.Source, id.Destination), nil)
+// upgradeConnection turns a connection to node into a stream of the channel id.
+func (s *Service) upgradeConnection(connection net.Conn, id channel.ID, node topology.NodeSpec) (*stream, error) {
+	url := fmt.Sprintf("http://%s%s?source=%d&destination=%d&duplex=1", node.AdminAddress, Path, id.Source, id.Destination)
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return peerIdentity{}, err
+		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
 	_ = connection.SetDeadline(time.Now().Add(dialTimeout)) // The write fails too.
+	input := bufio.NewReader(connection)
 	response, err := network.WithClusterID(connectionTransport{connection, input}, s.options.ClusterID).RoundTrip(request)
 	if err != nil {
-		return peerIdentity{}, err
+		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		return peerIdentity{}, fmt.Errorf("status=%d: %s", response.StatusCode, text)
+		return nil, fmt.Errorf("status=%d: %s", response.StatusCode, text)
 	}
+	var server peerIdentity
 	if secure, isSecure := connection.(*tls.Conn); isSecure {
-		return newPeerIdentity(new(secure.ConnectionState())), nil
+		server = newPeerIdentity(new(secure.ConnectionState()))
 	}
-	return peerIdentity{}, nil
+	return s.newStream(connection, input, server, node.ID, response.Header.Get("Upgrade") == duplexProtocol), nil
 }
 
 // connectionTransport makes one request on an open connection.

@@ -3,7 +3,8 @@
 //
 // A source keeps a stream to the admin port of its destination's primary, and while it has
 // payments for that shard, to its other voters too. The winner of an election announces
-// itself on its stream, so a failover waits for no handshake, timeout or store.
+// itself on its stream, so a failover waits for no handshake, timeout or store. It also delivers
+// on that stream, so two primaries share one for both their channels.
 //
 // A burst of handshakes with all shards delays a primary's heartbeats, which causes the next election.
 // Streams therefore outlast the epochs of both ends, and those in reserve are opened at a limited rate.
@@ -39,13 +40,15 @@ type Options struct {
 	Clock     *shardclock.Clock
 	// GetRoutes returns nil until the routes are known.
 	GetRoutes func() *topology.Routes
-	// Dial connects to an admin address.
+	// Dial connects to an admin address, through a network.Socket.
 	Dial   network.DialFunc
 	Logger *slog.Logger
 	// LoadMeter may be nil.
 	LoadMeter *slotload.Meter
 	// MemoryBudget is that of outbox.Options.
 	MemoryBudget int
+	// OnDelivery, if set, gets the number of entries of each delivery that arrives. It must not block.
+	OnDelivery func(source, entryCount int)
 }
 
 // Service is safe for concurrent use.
@@ -58,14 +61,19 @@ type Service struct {
 	failureLog  rate.Sometimes
 	// hasUnconfirmed is true if WaitUntilConfirmed may have to wait.
 	hasUnconfirmed atomic.Bool
+	batcher        batcher
+	// entriesEpoch belongs to the caller of HandleEntries, and is the last epoch for which that has found a term.
+	entriesEpoch gtid.Epoch
 
 	mutex sync.Mutex
 	// term is nil unless the node leads, or has just done so.
 	term *term
 	// ledAt is when the node was last seen to lead the epoch of a term.
-	ledAt        time.Duration
+	ledAt time.Duration
+	// leaderEpoch is the last one announced.
+	leaderEpoch  gtid.Epoch
 	destinations map[int]*destination
-	// finished holds the OnDone of waiters, which run once the mutex is released.
+	// finished holds the OnDone of waiters and the submissions of calls, which run once the mutex is released.
 	finished  []func()
 	isStopped bool
 }
@@ -83,12 +91,15 @@ type term struct {
 	awaitedAt time.Duration
 }
 
-// New returns a Service that lasts until ctx ends.
+// New returns a Service that lasts until ctx ends. Call it before the executor runs.
 func New(ctx context.Context, options Options) *Service {
-	return &Service{
+	s := &Service{
 		options: options, ctx: ctx, createdAt: time.Now(), destinations: map[int]*destination{},
 		dialLimiter: rate.NewLimiter(dialRate, dialBurst), failureLog: rate.Sometimes{Interval: 10 * time.Second},
 	}
+	s.batcher.runCompletions = s.runCompletions
+	options.Executor.ObserveReleases(s.batcher.setHeld)
+	return s
 }
 
 // Run starts a dispatcher for each epoch that the node leads, and returns once all has stopped.
@@ -96,8 +107,9 @@ func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		progress := s.options.Executor.Progress()
 		s.update(func() {
+			s.announceEpoch(progress.LeaderEpoch)
 			if s.getTerm(progress.LeaderEpoch); s.term == nil && s.getUptime()-s.ledAt >= idleTimeout {
-				s.closeStreams()
+				s.stopLinks()
 			}
 		})
 		s.waitForRoleChange(ctx, progress.LeaderEpoch)
@@ -105,7 +117,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.update(func() {
 		s.isStopped = true
 		s.endTerm()
-		s.closeStreams()
+		s.stopLinks()
 	})
 	s.tasks.Wait()
 	return nil
@@ -162,7 +174,9 @@ func (s *Service) getTerm(epoch gtid.Epoch) *term {
 	})
 	s.term, s.ledAt = t, s.getUptime()
 	for _, target := range s.destinations {
-		target.checkAt, target.expectedAt = 0, s.ledAt
+		if target.checkAt, target.expectedAt = 0, s.ledAt; len(target.links) == 0 {
+			target.lostAt = s.ledAt
+		}
 	}
 	s.tasks.Go(t.run)
 	return t
@@ -210,27 +224,57 @@ func (t *term) update(change func()) {
 	})
 }
 
-// Execute implements outbox.Effects.
+// Execute implements outbox.Effects. Only a read, which may wait for the disk, takes a goroutine.
 func (t *term) Execute(call *command.Call, done func(isCommitted bool)) {
-	t.service.tasks.Go(func() {
-		err := t.service.options.Executor.ExecuteCall(t.ctx, call)
-		if err != nil && t.ctx.Err() == nil && t.service.options.Executor.Progress().LeaderEpoch == t.epoch {
-			t.service.failureLog.Do(func() {
-				t.service.options.Logger.Warn("a step of payments between shards has failed, and is repeated", "call", call.Name(), "error", err)
-			})
-		}
-		t.update(func() {
-			if done(err == nil); err == nil && !t.hasSurveyed {
-				t.hasSurveyed = true
-				t.reportOpenStreams()
-			}
+	s := t.service
+	submit := func() {
+		s.options.Executor.SubmitCall(executor.NewOwnStream(), call, func(err error) {
+			s.batcher.addCompletion(func() { t.completeCall(call, err, done) })
 		})
+	}
+	if call.IsWrite() && len(call.Keys()) == 0 {
+		s.finished = append(s.finished, submit)
+	} else {
+		s.tasks.Go(submit)
+	}
+}
+
+func (s *Service) runCompletions(completions []func()) (finished []func()) {
+	return s.runLocked(func() {
+		for _, complete := range completions {
+			complete()
+		}
 	})
+}
+
+func (t *term) completeCall(call *command.Call, err error, done func(isCommitted bool)) {
+	s := t.service
+	if s.term != t {
+		return
+	}
+	if err != nil && t.ctx.Err() == nil && s.options.Executor.Progress().LeaderEpoch == t.epoch {
+		s.finished = append(s.finished, func() {
+			s.failureLog.Do(func() {
+				s.options.Logger.Warn("a step of payments between shards has failed, and is repeated", "call", call.Name(), "error", err)
+			})
+		})
+	}
+	if done(err == nil); err == nil && !t.hasSurveyed {
+		t.hasSurveyed = true
+		t.reportOpenStreams()
+	}
 }
 
 // HandleEntries is the executor's Options.OnEntries.
 func (s *Service) HandleEntries(epoch gtid.Epoch, entries []channel.Queued) {
-	s.update(func() {
+	if s.entriesEpoch != epoch { // Await follows, and needs the term.
+		s.update(func() {
+			if s.getTerm(epoch) != nil {
+				s.entriesEpoch = epoch
+			}
+		})
+	}
+	s.batcher.addCompletion(func() {
 		if t := s.getTerm(epoch); t != nil {
 			t.dispatcher.HandleEntries(entries)
 		}

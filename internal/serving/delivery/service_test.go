@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -72,6 +73,7 @@ func (f *fixture) publishPrimaries(shardCount, voterIndex int) {
 	f.routes.Store(routes)
 }
 
+// dial connects to a voter of release 0.5.0, which has only one-way streams.
 func (f *fixture) dial(_ context.Context, address string) (net.Conn, error) {
 	f.dialCount.Add(1)
 	f.openCount.Add(1)
@@ -80,29 +82,28 @@ func (f *fixture) dial(_ context.Context, address string) (net.Conn, error) {
 		defer f.openCount.Add(-1)
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		reader := &messageReader{input: bufio.NewReader(remote)}
-		if _, err := http.ReadRequest(reader.input); err != nil {
+		input := bufio.NewReader(remote)
+		if _, err := http.ReadRequest(input); err != nil {
 			return
 		}
 		_, _ = io.WriteString(remote, "HTTP/1.1 101 Switching Protocols\r\n\r\n")
-		answers := make(messageQueue, maxQueuedCount)
-		go writeMessages(ctx, remote, answers)
-		go f.announceEpochs(ctx, int64(address[len(address)-1]-'0'), answers)
-		for delivery := new(channel.Delivery); reader.read(delivery) == nil; {
-			f.lastEpoch.Store(int64(delivery.SourceEpoch))
-			answers.add(answer{Receipt: &channel.Receipt{Header: delivery.Header}})
+		accepted := new(Service).newStream(network.NewSocket(remote), input, peerIdentity{}, "", false)
+		go f.announceEpochs(ctx, int64(address[len(address)-1]-'0'), accepted)
+		for received := new(message); accepted.read(received) == nil; {
+			f.lastEpoch.Store(int64(received.delivery.SourceEpoch))
+			accepted.sendReceipt(&channel.Receipt{Header: received.delivery.Header})
 		}
 	}()
-	return local, nil
+	return network.NewSocket(local), nil
 }
 
-func (f *fixture) announceEpochs(ctx context.Context, voterIndex int64, answers messageQueue) {
+func (f *fixture) announceEpochs(ctx context.Context, voterIndex int64, accepted *stream) {
 	for {
-		var announcement answer
+		var epoch gtid.Epoch
 		if f.leaderIndex.Load() == voterIndex {
-			announcement.LeaderEpoch = 1
+			epoch = 1
 		}
-		answers.add(announcement)
+		accepted.announceEpoch(epoch)
 		select {
 		case <-ctx.Done():
 			return

@@ -2,16 +2,13 @@ package delivery
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"net"
+	"sync"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/channel"
@@ -19,88 +16,134 @@ import (
 	"example.com/cascade/internal/model/topology"
 )
 
-// A stream starts as "GET Path?source=SHARD&destination=SHARD", which is answered with status 101. Each
-// message is then a size (4 bytes) and CBOR: a channel.Delivery from the source, and an answer to it.
+// A stream starts as "GET Path?source=SHARD&destination=SHARD&duplex=1", which is answered with status 101. If that
+// upgrades to duplexProtocol, both ends announce their epochs and may deliver. Release 0.5.0 has only one-way
+// streams, on which the end that has dialed delivers, and the other announces. encoding.go has the messages.
 
 // Path is that of a stream on a node's admin listener.
 const Path = "/v1/channel"
 
 const (
 	upgradeProtocol = "cascade-channel/1"
+	duplexProtocol  = "cascade-channel/2"
 	maxMessageSize  = 64 << 20
-	// maxQueuedCount exceeds the unanswered deliveries of a channel. Messages beyond it are dropped.
-	maxQueuedCount = 128
-	// The destination sends its epoch every announceInterval. A stream that is silent or blocked for silenceTimeout is closed.
+	// maxUnsentSize exceeds the unanswered deliveries of a channel. A stream whose peer has not taken that much drops further messages.
+	maxUnsentSize = 16 << 20
+	// maxRetainedSize bounds the buffers that a stream reuses.
+	maxRetainedSize = 256 << 10
+	// A node sends its epoch every announceInterval. A stream that is silent for silenceTimeout is closed.
 	announceInterval = 2 * time.Second
 	silenceTimeout   = 5 * time.Second
 )
 
-// answer is a receipt, or else an announcement.
-type answer struct {
-	Receipt *channel.Receipt `cbor:",omitempty"`
-	// LeaderEpoch is the epoch that the node leads, or 0.
-	LeaderEpoch gtid.Epoch `cbor:",omitempty"`
+// stream is an open connection to a voter of another shard. No method but read blocks.
+type stream struct {
+	connection net.Conn
+	socket     *network.Socket
+	batcher    *batcher
+	peer       peerIdentity
+	// nodeID is empty if the peer has dialed.
+	nodeID   string
+	isDuplex bool
+	// leaderEpoch is the peer's last announcement. Service.mutex guards it.
+	leaderEpoch gtid.Epoch
+
+	// These belong to the goroutine that reads.
+	input       *bufio.Reader
+	inputBuffer []byte
+	deadlineAt  time.Time
+
+	mutex sync.Mutex
+	// pending holds the messages that flush has yet to take. The batcher has the stream while there are any.
+	pending []byte
+
+	flushMutex sync.Mutex
+	spare      []byte
 }
 
-var decodeMode, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode() // The options are valid.
+func (s *Service) newStream(connection net.Conn, input *bufio.Reader, peer peerIdentity, nodeID string, isDuplex bool) *stream {
+	_ = connection.SetDeadline(time.Time{}) // The next read fails too.
+	socket := network.GetSocket(connection)
+	socket.BufferWrites()
+	return &stream{connection: connection, socket: socket, batcher: &s.batcher, peer: peer, nodeID: nodeID, isDuplex: isDuplex, input: input}
+}
 
-// messageQueue holds the messages that a stream has yet to write.
-type messageQueue chan any
+// isAccepted reports whether the peer has dialed.
+func (s *stream) isAccepted() bool { return s.nodeID == "" }
 
-// add never blocks.
-func (q messageQueue) add(message any) {
-	select {
-	case q <- message:
-	default:
+func (s *stream) sendDelivery(delivery *channel.Delivery) {
+	s.send(func(buffer []byte) []byte { return appendDelivery(buffer, s.isDuplex, delivery) })
+}
+
+func (s *stream) sendReceipt(receipt *channel.Receipt) {
+	s.send(func(buffer []byte) []byte { return appendReceipt(buffer, s.isDuplex, receipt) })
+}
+
+func (s *stream) announceEpoch(epoch gtid.Epoch) {
+	if s.isDuplex || s.isAccepted() {
+		s.send(func(buffer []byte) []byte {
+			return appendCBOR(buffer, s.isDuplex, kindAnswer, answer{LeaderEpoch: epoch})
+		})
 	}
 }
 
-// writeMessages closes connection when ctx ends or a write fails.
-func writeMessages(ctx context.Context, connection net.Conn, queue messageQueue) {
-	defer func() { _ = connection.Close() }()
-	var output []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case message := <-queue:
-			encoded, err := cbor.Marshal(message)
-			if output = append(binary.BigEndian.AppendUint32(output, uint32(len(encoded))), encoded...); len(queue) > 0 && err == nil {
-				continue
-			}
-			if err != nil || connection.SetWriteDeadline(time.Now().Add(silenceTimeout)) != nil {
-				return
-			}
-			if _, err := connection.Write(output); err != nil {
-				return
-			}
-			output = output[:0]
+func (s *stream) send(appendBody func([]byte) []byte) {
+	const prefixSize = 4
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start := len(s.pending)
+	s.pending = appendBody(append(s.pending, make([]byte, prefixSize)...))
+	if binary.BigEndian.PutUint32(s.pending[start:], uint32(len(s.pending)-start-prefixSize)); start == 0 {
+		s.batcher.addStream(s)
+	}
+}
+
+func (s *stream) flush() {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	s.mutex.Lock()
+	output := s.pending
+	s.pending, s.spare = s.spare, nil
+	s.mutex.Unlock()
+	if s.socket.UnsentSize() < maxUnsentSize {
+		if _, err := s.connection.Write(output); err != nil {
+			_ = s.socket.Close() // The reader then ends the stream.
 		}
+		s.socket.StartFlush()
+	}
+	if cap(output) <= maxRetainedSize {
+		s.spare = output[:0]
 	}
 }
 
-// messageReader decodes the messages of a stream.
-type messageReader struct {
-	input  *bufio.Reader
-	buffer []byte
-}
-
-func (r *messageReader) read(message any) error {
-	var prefix [4]byte
-	if _, err := io.ReadFull(r.input, prefix[:]); err != nil {
+// read waits for the next message. It fails if the peer should announce its epoch, and is silent.
+func (s *stream) read(received *message) error {
+	if now := time.Now(); (s.isDuplex || !s.isAccepted()) && now.Sub(s.deadlineAt) >= silenceTimeout/64 { // Moving a deadline costs more than most messages.
+		s.deadlineAt = now
+		_ = s.connection.SetReadDeadline(now.Add(silenceTimeout)) // The read fails too.
+	}
+	prefix, err := s.input.Peek(4)
+	if err != nil {
 		return err
 	}
-	size := int(binary.BigEndian.Uint32(prefix[:]))
-	if size > maxMessageSize {
-		return fmt.Errorf("message_size=%d exceeds the limit of %d bytes", size, maxMessageSize)
+	size := int(binary.BigEndian.Uint32(prefix))
+	if size == 0 || size > maxMessageSize {
+		return fmt.Errorf("message_size=%d: expected 1 to %d bytes", size, maxMessageSize)
 	}
-	if cap(r.buffer) < size {
-		r.buffer = make([]byte, size)
+	if cap(s.inputBuffer) < len(prefix)+size {
+		s.inputBuffer = make([]byte, len(prefix)+size)
 	}
-	if _, err := io.ReadFull(r.input, r.buffer[:size]); err != nil {
+	if _, err := io.ReadFull(s.input, s.inputBuffer[:len(prefix)+size]); err != nil {
 		return err
 	}
-	return decodeMode.Unmarshal(r.buffer[:size], message)
+	switch body := s.inputBuffer[len(prefix):][:size]; {
+	case s.isDuplex:
+		return received.decode(messageKind(body[0]), body[1:])
+	case s.isAccepted():
+		return received.decode(kindDelivery, body)
+	default:
+		return received.decode(kindAnswer, body)
+	}
 }
 
 // peerIdentity is what the other end of a stream has proved. It is zero without TLS, where nothing proves a name.

@@ -158,6 +158,7 @@ type Executor struct {
 	shardClock *shardclock.Clock
 	checkSpace func() error
 	onEntries  func(gtid.Epoch, []channel.Queued)
+	onRelease  func(isActive bool)
 	limits     limits
 	metrics    *metrics
 	monitor    monitor
@@ -210,6 +211,7 @@ func New(options Options) *Executor {
 		shardClock:       cmp.Or(options.ShardClock, shardclock.New(time.Now, time.Time{})),
 		checkSpace:       options.CheckSpace,
 		onEntries:        options.OnEntries,
+		onRelease:        func(bool) {},
 		limits:           limits,
 		metrics:          newMetrics(options.Registerer),
 		monitor:          monitor{wake: wakeup.New(), applyRequested: wakeup.New(), primaryChanged: make(chan struct{}), roleChanged: make(chan struct{})},
@@ -217,6 +219,10 @@ func New(options Options) *Executor {
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}
 }
+
+// ObserveReleases makes the executor call onRelease before and after it completes committed batches, so
+// that the work which they cause can start together. Call it before Run. onRelease must not block.
+func (e *Executor) ObserveReleases(onRelease func(isActive bool)) { e.onRelease = onRelease }
 
 // Run executes requests until ctx ends, and then returns nil, or until the
 // Replicator fails. It completes every group before it returns. Call it once.

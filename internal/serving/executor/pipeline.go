@@ -168,6 +168,11 @@ func (p *pipeline) release(progress shard.Progress) {
 			safeCount = index + 1
 		}
 	}
+	if safeCount == 0 {
+		return
+	}
+	p.onRelease(true)
+	defer p.onRelease(false)
 	p.removeSealed(safeCount, func(sealed *batch) {
 		p.metrics.observeRelease(sealed, p.now)
 		tracepoint.RecordNow(tracepoint.Released, sealed.first-1, sealed.last)
