@@ -19,7 +19,7 @@ func TestWaitPercentIsInProportionToWorkAndDecays(t *testing.T) {
 		{schedulingTimes{running: 250 * time.Millisecond, waiting: 400 * time.Millisecond}, 0, 160},
 		{schedulingTimes{running: 4 * time.Second, waiting: 400 * time.Millisecond}, 0, 10},
 		{schedulingTimes{running: time.Millisecond, waiting: 5 * time.Millisecond}, 0, 50},
-		{schedulingTimes{running: time.Millisecond, waiting: time.Hour}, 0, 1200},
+		{schedulingTimes{running: time.Millisecond, waiting: time.Hour}, 0, 1300},
 		{schedulingTimes{running: time.Second}, 200, 160},
 		{schedulingTimes{running: time.Second, waiting: -time.Second}, 0, 0}, // A thread has exited.
 	} {

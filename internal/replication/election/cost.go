@@ -9,10 +9,12 @@ import (
 // or slowness that is shorter, so an election at most doubles a delay, and load that slows elections makes them rarer.
 
 const (
-	// MaxWaitPercent is the Service.WaitPercent of a contended process, at which an election takes ContendedTimeout.
+	// MaxWaitPercent is the Service.WaitPercent from which ContendedTimeout applies in full.
 	MaxWaitPercent = 200
-	// SaturatedWaitPercent is the one at which it takes the default FailureTimeout. A higher one changes nothing.
-	SaturatedWaitPercent = 6 * MaxWaitPercent
+	// Up to overloadedWaitPercent, threads that run briefly still get a processor within a millisecond.
+	// From there the duration of an election rises to FailureTimeout, at SaturatedWaitPercent.
+	overloadedWaitPercent = 800
+	SaturatedWaitPercent  = 1300
 	// costPerStolenPercent is for the two round trips that an election adds to a commit.
 	costPerStolenPercent = 2 * delayPerStolenPercent
 	// Each active channel adds costPerChannel, up to maxChannelCost: both of its ends must find, confirm and refill it.
@@ -36,12 +38,13 @@ func (e *Elector) estimateReplacementCost(service Service, leadership Leadership
 
 // getContendedTimeout returns about how long an election takes among processes with waitPercent. The scheduler alone rarely silences one for longer.
 func (e *Elector) getContendedTimeout(waitPercent int) time.Duration {
-	return max(e.timeouts.SilenceTimeout, min(e.timeouts.ContendedTimeout*time.Duration(waitPercent)/MaxWaitPercent, e.timeouts.FailureTimeout))
+	return max(e.timeouts.SilenceTimeout, e.timeouts.ContendedTimeout*time.Duration(min(waitPercent, MaxWaitPercent))/MaxWaitPercent) + e.estimateSchedulingDelay(waitPercent)
 }
 
-// estimateSchedulingDelay returns the latency that f would have from a lack of processors. The one that it reports is of one lucky moment.
-func (e *Elector) estimateSchedulingDelay(f Follower) time.Duration {
-	return e.getContendedTimeout(f.Condition.WaitPercent) - e.timeouts.ContendedTimeout
+// estimateSchedulingDelay returns what an overloaded machine adds to an election, or to the latency that a voter has at a lucky moment.
+func (e *Elector) estimateSchedulingDelay(waitPercent int) time.Duration {
+	excessPercent := max(min(waitPercent, SaturatedWaitPercent)-overloadedWaitPercent, 0)
+	return (e.timeouts.FailureTimeout - e.timeouts.ContendedTimeout) * time.Duration(excessPercent) / (SaturatedWaitPercent - overloadedWaitPercent)
 }
 
 // getSuccessorWaitPercent returns the Condition.WaitPercent of the second least contended follower, because a successor needs at

@@ -125,7 +125,7 @@ func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time
 	}
 	isSelfFast := max(e.getLatency(v).Writing, e.health.GetSyncLag(v.Now)) < latency/2
 	successors := e.rankFollowers(v, leadership, func(f Follower) bool {
-		if isSelfFast && e.estimateSchedulingDelay(f) >= latency/2 {
+		if isSelfFast && e.estimateSchedulingDelay(f.Condition.WaitPercent) >= latency/2 {
 			return false
 		}
 		return isFast(f) && e.roundTrips.GetReportedLatency(f.Member.ID)+e.estimateStolenDelay(leadership, f) < latency/2

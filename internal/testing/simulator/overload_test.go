@@ -57,6 +57,16 @@ func TestSaturatedVotersKeepTheirPrimary(t *testing.T) {
 	}
 }
 
+// Five voters on two cores wait six times as long as they run, and still elect within milliseconds.
+func TestBusyProcessorsCostNoLongTimeout(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.shareProcessors(600)
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(80 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
+
 func TestPrimaryThatAloneIsSaturatedIsReplacedAtOnce(t *testing.T) {
 	t.Parallel()
 	runScenario(t, func(s *scenario) {
