@@ -128,6 +128,12 @@ func (s Rejections) HasAnyIn(after, last uint64) bool {
 	return index < len(s) && s[index].Number <= last
 }
 
+// SkipTo returns those after number.
+func (s Rejections) SkipTo(number uint64) Rejections {
+	index, _ := s.search(number + 1)
+	return s[index:]
+}
+
 func (s Rejections) search(number uint64) (index int, isFound bool) {
 	return slices.BinarySearchFunc(s, number, func(r Rejection, number uint64) int { return cmp.Compare(r.Number, number) })
 }

@@ -172,7 +172,7 @@ func (e *execution) postAmount(target balance, entry *channel.Entry, side postin
 	} else {
 		details := lineDetails{entry.Key, counterparty, entry.Memo}
 		if (side == sideRefund || side == sideDelayedRefund) && len(details.memo) == 0 { // The outbox keeps no memos.
-			details.memo, err = readMemo(e.reader, entry.Key)
+			details.memo, _, err = e.readRecordedMemo(entry.Key)
 		}
 		e.putLineDetails(key, e.addLine(key, target.account, lineDetached, amount, nil), target.account.statement.lastTimeMs, details)
 	}

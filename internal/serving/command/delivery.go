@@ -115,6 +115,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, dec
 			continue
 		}
 		decided.Rejected = append(decided.Rejected, rejection)
+		e.cacheRejection(head, rejection)
 		e.addRejection(head, rejection)
 	}
 	if len(decided.Entries) > 0 {
@@ -171,7 +172,9 @@ func (e *execution) forceCredit(head *channel.Inbound, number uint64, entry *cha
 func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (receipt channel.Receipt, err error) {
 	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, IsDiskFull: e.primary.checkSpace() != nil}
 	if head.LastRejection > header.Settled {
-		receipt.Rejected, err = readRejections(e.reader, head.ID, header.Settled, head.LastRejection)
+		receipt.Rejected, err = e.listRejections(head, header.Settled)
+	} else {
+		delete(e.primary.rejections, head.ID)
 	}
 	if slices.ContainsFunc(receipt.Rejected, func(rejection channel.Rejection) bool { return rejection.Reason == channel.ReasonMoved }) {
 		receipt.Splits = map[int]hashslot.Ranges{}

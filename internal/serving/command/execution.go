@@ -42,6 +42,9 @@ type execution struct {
 	// collector is set while an ATOMIC debits legs that it credits later.
 	collector     *legCollector
 	journalBuffer []byte
+	groupBuffers  groupBuffers
+	// These hold the memo of readRecordedMemo, and the terms of putStep.
+	memoBuffer, termsBuffer []byte
 	// startedRoute is that of the legs that the running ATOMIC has debited, or zero.
 	startedRoute paymentRoute
 	// hasUsedCaches says that a rollback must empty the primary's caches of groups and held amounts.

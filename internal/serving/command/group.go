@@ -47,19 +47,26 @@ func newAwaitedEntry(route paymentRoute, entry *channel.Entry) awaitedEntry {
 // computeGroupID returns an id that is not 0. A sequence alone would be used again after a forced failover.
 // The ids of one epoch ascend, so that the elements of the unfinished groups are neighbors in every tree.
 func computeGroupID(debitedAt gtid.GTID) uint64 {
-	return (xxh3.Hash(appendUvarints(nil, uint64(debitedAt.Epoch)))+uint64(debitedAt.Sequence))%(1<<62) + 1
+	return (xxh3.Hash(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(debitedAt.Epoch)))+uint64(debitedAt.Sequence))%(1<<62) + 1
 }
 
-func newGroupKey(prefix byte, group uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+8+8), prefix), group)
+func appendGroupKey(buffer []byte, prefix byte, group uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, prefix), group)
 }
 
-func newLegKey(group uint64, index int) []byte {
-	return binary.BigEndian.AppendUint32(newGroupKey(prefixLeg, group), uint32(index))
+func newGroupKey(prefix byte, group uint64) []byte { return appendGroupKey(nil, prefix, group) }
+
+// getGroupKey is newGroupKey in elementKeyBuffer, as are the results of getLegKey and getGroupAgeKey.
+func (e *execution) getGroupKey(prefix byte, group uint64) []byte {
+	return appendGroupKey(e.elementKeyBuffer[:0], prefix, group)
 }
 
-func newGroupAgeKey(group, debitedAt uint64) []byte {
-	return binary.BigEndian.AppendUint64(newGroupKey(prefixGroupAge, debitedAt), group)
+func (e *execution) getLegKey(group uint64, index int) []byte {
+	return binary.BigEndian.AppendUint32(e.getGroupKey(prefixLeg, group), uint32(index))
+}
+
+func (e *execution) getGroupAgeKey(group, debitedAt uint64) []byte {
+	return binary.BigEndian.AppendUint64(e.getGroupKey(prefixGroupAge, debitedAt), group)
 }
 
 func (p *groupProgress) append(value []byte) []byte {
@@ -82,22 +89,36 @@ func (e *execution) putGroup(group uint64, progress groupProgress) {
 	if cached := e.findCachedGroup(group); cached != nil {
 		cached.progress = append(cached.progress[:0], value...)
 	}
-	e.putElement(newGroupKey(prefixGroup, group), value)
+	e.putElement(e.getGroupKey(prefixGroup, group), value)
 }
 
 func (e *execution) readGroup(group uint64) (progress groupProgress, found bool, err error) {
+	found, err = e.readGroupInto(group, &progress)
+	return progress, found, err
+}
+
+// readSettledGroup is readGroup for the settlement of an entry. The result is valid until its next call.
+func (e *execution) readSettledGroup(group uint64) (*groupProgress, error) {
+	progress := &e.groupBuffers.progress
+	*progress = groupProgress{promises: progress.promises[:0], credits: progress.credits[:0], creditTokens: progress.creditTokens[:0]}
+	_, err := e.readGroupInto(group, progress)
+	return progress, err
+}
+
+// readGroupInto appends to the lists of progress.
+func (e *execution) readGroupInto(group uint64, progress *groupProgress) (found bool, err error) {
 	if group == 0 {
-		return progress, false, nil
+		return false, nil
 	}
 	var input decoder
 	if cached := e.findCachedGroup(group); cached != nil {
 		input.remaining = cached.progress
 	} else if input.remaining, found, err = e.reader.GetElement(newGroupKey(prefixGroup, group), nil); err != nil || !found {
-		return progress, false, err
+		return false, err
 	}
 	progress.isReleased, progress.debitedAt = input.readUvarint() == 1, input.readUvarint()
 	progress.refusal = legRefusal{int(input.readUvarint()), paymentStatus(input.readUvarint())}
-	progress.restoredLegs = bytes.Clone(input.readBytes())
+	progress.restoredLegs = append(progress.restoredLegs, input.readBytes()...)
 	for _, routes := range []*[]awaitedEntry{&progress.promises, &progress.credits} {
 		for count := input.readUvarint(); count > 0 && input.err == nil; count-- {
 			*routes = append(*routes, awaitedEntry{input.readRoute(), input.readUvarint()})
@@ -106,20 +127,18 @@ func (e *execution) readGroup(group uint64) (progress groupProgress, found bool,
 	for len(input.remaining) > 0 {
 		progress.creditTokens = append(progress.creditTokens, SlotToken{int(input.readUvarint()), gtid.Token{Shard: int(input.readUvarint()), GTID: input.readGTID()}})
 	}
-	return progress, true, input.err
+	return true, input.err
 }
 
 func (e *execution) startGroup(collector *legCollector, refusal legRefusal) error {
-	progress := groupProgress{debitedAt: uint64(e.gtid.Sequence), refusal: refusal}
-	clear(collector.amountByPayee)
-	for _, leg := range collector.legs {
+	progress := groupProgress{debitedAt: uint64(e.gtid.Sequence), refusal: refusal, promises: e.groupBuffers.progress.promises[:0]}
+	for index, leg := range collector.legs {
 		if destination := e.primary.GetKeyOwner(leg.To); destination != e.primary.Shard {
 			head, err := e.getOutbound(destination)
 			if err != nil {
 				return err
 			}
-			collector.amountByPayee[string(leg.To)] += leg.Amount
-			leg.Kind, leg.Amount, leg.Memo = channel.KindPromise, collector.amountByPayee[string(leg.To)], nil
+			leg.Kind, leg.Amount, leg.Memo = channel.KindPromise, collector.payeeTotals[index], nil
 			progress.promises = append(progress.promises, newAwaitedEntry(e.appendEntry(head, &leg), &leg))
 			head.payloads.add(head.Sent.Number, collector.size, e.primary.getStepBudget()) // The release cannot be refused.
 		}
@@ -133,7 +152,7 @@ func (e *execution) startGroup(collector *legCollector, refusal legRefusal) erro
 // holdLegs stores a new group of legs, which are debited.
 func (e *execution) holdLegs(group uint64, legs []channel.Entry, progress groupProgress) error {
 	progress.debitedAt = uint64(e.gtid.Sequence)
-	e.putElement(newGroupAgeKey(group, progress.debitedAt), nil)
+	e.putElement(e.getGroupAgeKey(group, progress.debitedAt), nil)
 	e.putGroup(group, progress)
 	return e.putLegs(group, 0, legs)
 }
@@ -141,8 +160,9 @@ func (e *execution) holdLegs(group uint64, legs []channel.Entry, progress groupP
 func (e *execution) putLegs(group uint64, firstIndex int, legs []channel.Entry) error {
 	e.evictLegs(group)
 	held := channel.Held{HeldLegCount: int64(len(legs))}
-	for index, leg := range legs {
-		e.putElement(newLegKey(group, firstIndex+index), leg.Append(e.writeBuffer[:0]))
+	for index := range legs {
+		leg := &legs[index]
+		e.putElement(e.getLegKey(group, firstIndex+index), leg.Append(e.writeBuffer[:0]))
 		held.HeldTotal += uint64(leg.Amount)
 	}
 	_, err := e.addHeld(held)
@@ -152,24 +172,28 @@ func (e *execution) putLegs(group uint64, firstIndex int, legs []channel.Entry) 
 // heldLeg is a copy of a leg's element.
 type heldLeg struct {
 	channel.Entry
-	elementKey []byte
+	group uint64
+	index int
 }
 
-func (l heldLeg) getIndex() int {
-	return int(binary.BigEndian.Uint32(l.elementKey[len(l.elementKey)-4:]))
-}
+func (e *execution) listLegs(group uint64) ([]heldLeg, error) { return e.appendLegs(nil, group) }
 
-func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
-	if cached := e.findCachedGroup(group); cached != nil && cached.legs != nil {
-		legs = make([]heldLeg, 0, 2)
-		for leg := range cached.legs.List() {
-			legs = append(legs, heldLeg{*leg, newLegKey(group, len(legs))})
-		}
-		return legs, nil
+// appendLegs takes an empty slice.
+func (e *execution) appendLegs(buffer []heldLeg, group uint64) ([]heldLeg, error) {
+	cached := e.findCachedGroup(group)
+	if cached == nil || len(cached.legs) == 0 {
+		return e.readLegs(group)
 	}
+	for leg := range cached.legs.List() {
+		buffer = append(buffer, heldLeg{*leg, group, len(buffer)})
+	}
+	return buffer, nil
+}
+
+func (e *execution) readLegs(group uint64) (legs []heldLeg, err error) {
 	var decodeErr error
 	err = e.reader.IterateElements(newGroupKey(prefixLeg, group), newGroupKey(prefixLeg, group+1), false, func(key, value []byte) bool {
-		leg := heldLeg{elementKey: bytes.Clone(key)}
+		leg := heldLeg{group: group, index: int(binary.BigEndian.Uint32(key[len(key)-4:]))}
 		if leg.Decode(bytes.Clone(value)) == 0 {
 			decodeErr = errMalformedRecord
 		}
@@ -181,9 +205,10 @@ func (e *execution) listLegs(group uint64) (legs []heldLeg, err error) {
 
 func (e *execution) deleteLegs(legs []heldLeg) error {
 	held := channel.Held{HeldLegCount: -int64(len(legs))}
-	for _, leg := range legs {
-		e.evictLegs(binary.BigEndian.Uint64(leg.elementKey[1:]))
-		e.transaction.DeleteElement(leg.elementKey)
+	for index := range legs {
+		leg := &legs[index]
+		e.evictLegs(leg.group)
+		e.transaction.DeleteElement(e.getLegKey(leg.group, leg.index))
 		held.HeldTotal -= uint64(leg.Amount)
 	}
 	_, err := e.addHeld(held)
@@ -192,7 +217,7 @@ func (e *execution) deleteLegs(legs []heldLeg) error {
 
 // settleLeg applies the outcome of entry, a promise or a promised credit. Its group may be lost in a forced failover.
 func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status paymentStatus, creditedAt gtid.GTID, result *ChannelResult) error {
-	progress, _, err := e.readGroup(entry.Group)
+	progress, err := e.readSettledGroup(entry.Group)
 	awaited := &progress.promises
 	if entry.Kind == channel.KindPromisedCredit {
 		awaited = &progress.credits
@@ -209,15 +234,15 @@ func (e *execution) settleLeg(route paymentRoute, entry *channel.Entry, status p
 		}
 		// The order in which the answers arrive must not decide the reply.
 		for _, leg := range legs {
-			if bytes.Equal(leg.Key, entry.Key) && (progress.refusal.status == paymentOK || leg.getIndex() < progress.refusal.index) {
-				progress.refusal = legRefusal{leg.getIndex(), status}
+			if bytes.Equal(leg.Key, entry.Key) && (progress.refusal.status == paymentOK || leg.index < progress.refusal.index) {
+				progress.refusal = legRefusal{leg.index, status}
 			}
 		}
 	}
 	isWaiting, err := e.advanceGroup(entry.Group, progress, result)
 	if isWaiting {
 		e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
-		e.putGroup(entry.Group, progress)
+		e.putGroup(entry.Group, *progress)
 	}
 	return err
 }
@@ -234,8 +259,8 @@ func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProg
 	outcome := Outcome{Reason: channel.Reason(refusal.status)}
 	for index := 0; index < len(legs) && err == nil; index++ {
 		status := paymentAborted
-		if legs[index].getIndex() == refusal.index {
-			status, outcome.RejectedKey = refusal.status, legs[index].Key
+		if legs[index].index == refusal.index {
+			status, outcome.RejectedKey = refusal.status, bytes.Clone(legs[index].Key)
 		}
 		err = e.refundPayment(newGroupRoute(group), &legs[index].Entry, status)
 	}
@@ -248,8 +273,8 @@ func (e *execution) refundGroup(group uint64, legs []heldLeg, progress groupProg
 func (e *execution) deleteGroup(group uint64, progress groupProgress) {
 	e.evictGroup(group)
 	e.hasWritten = true
-	e.transaction.DeleteElement(newGroupKey(prefixGroup, group))
-	e.transaction.DeleteElement(newGroupAgeKey(group, progress.debitedAt))
+	e.transaction.DeleteElement(e.getGroupKey(prefixGroup, group))
+	e.transaction.DeleteElement(e.getGroupAgeKey(group, progress.debitedAt))
 }
 
 // finishGroup reports no outcome while an amount of the group is blocked.
@@ -265,12 +290,12 @@ func (e *execution) finishGroup(group uint64, progress groupProgress, outcome Ou
 // advanceGroup stores progress, after it has refunded or released the legs if it has every answer. It does nothing
 // while the channel of a leg is stopped: a forced failover may have lost a release, of which that destination has the proof.
 // A release also waits while the disk is exhausted.
-func (e *execution) advanceGroup(group uint64, progress groupProgress, result *ChannelResult) (isWaiting bool, err error) {
+func (e *execution) advanceGroup(group uint64, progress *groupProgress, result *ChannelResult) (isWaiting bool, err error) {
 	if len(progress.promises) == 0 && !progress.isReleased {
-		if isWaiting, err := e.restoreRefundedLegs(group, progress); isWaiting || err != nil {
+		if isWaiting, err := e.restoreRefundedLegs(group, *progress); isWaiting || err != nil {
 			return isWaiting, err
 		}
-		legs, err := e.listLegs(group)
+		legs, err := e.appendLegs(e.groupBuffers.legs[:0], group)
 		if len(legs) > 0 && e.primary.isForeign(legs[0].From) {
 			return false, cmp.Or(err, e.dropGroup(group, result))
 		}
@@ -287,15 +312,15 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 			return false, err
 		}
 		if progress.refusal.status == paymentOK && len(progress.restoredLegs) == 0 && e.isReleaseOversized(legs, heads) {
-			progress.refusal = legRefusal{legs[0].getIndex(), paymentAborted}
+			progress.refusal = legRefusal{legs[0].index, paymentAborted}
 		}
 		if progress.refusal.status != paymentOK {
-			return false, e.refundGroup(group, legs, progress, result)
+			return false, e.refundGroup(group, legs, *progress, result)
 		}
 		if e.primary.isDiskExhausted() {
 			return true, nil
 		}
-		if err := e.releaseLegs(group, legs, heads, &progress); err != nil {
+		if err := e.releaseLegs(group, legs, heads, progress); err != nil {
 			return false, err
 		}
 	}
@@ -305,9 +330,9 @@ func (e *execution) advanceGroup(group uint64, progress groupProgress, result *C
 				return false, err
 			}
 		}
-		return false, e.finishGroup(group, progress, Outcome{CreditTokens: progress.creditTokens}, result)
+		return false, e.finishGroup(group, *progress, Outcome{CreditTokens: slices.Clone(progress.creditTokens)}, result)
 	}
-	e.putGroup(group, progress)
+	e.putGroup(group, *progress)
 	return false, nil
 }
 
@@ -325,11 +350,10 @@ func (e *execution) isReleaseOversized(legs []heldLeg, heads []*outboundEnd) boo
 
 // releaseLegs takes the channel of each leg, or nil for one in this shard.
 func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundEnd, progress *groupProgress) (err error) {
-	encodedLegs := channel.Entries(e.writeBuffer[:0])
-	for _, leg := range legs {
-		encodedLegs = leg.Append(encodedLegs)
+	encodedLegs := channel.Entries(e.groupBuffers.encodedLegs[:0])
+	for index := range legs {
+		encodedLegs = legs[index].Append(encodedLegs)
 	}
-	encodedLegs = bytes.Clone(encodedLegs)
 	if len(progress.restoredLegs) > 0 {
 		encodedLegs, progress.restoredLegs = progress.restoredLegs, nil
 	}
@@ -352,7 +376,7 @@ func (e *execution) retryReleases(result *ChannelResult) error {
 		progress, found, err := e.readGroup(group)
 		if err == nil && found && !progress.isReleased {
 			var isWaiting bool
-			if isWaiting, err = e.advanceGroup(group, progress, result); isWaiting {
+			if isWaiting, err = e.advanceGroup(group, &progress, result); isWaiting {
 				return err
 			}
 		}

@@ -11,13 +11,14 @@ const (
 	// The ids of consecutive transactions' groups are consecutive, so a group stays cached for groupCacheCapacity transactions.
 	groupCacheCapacity = 1 << 14
 	maxCachedLegsSize  = 1 << 10
+	maxSpareGroupCount = 1 << 10
 )
 
 // cachedGroup holds the elements of a group that this primary has started.
 type cachedGroup struct {
 	group    uint64
 	progress []byte
-	// legs has every leg from index 0 on, or is nil if they have changed since the start.
+	// legs has every leg from index 0 on, or is empty if they have changed since the start.
 	legs channel.Entries
 }
 
@@ -42,12 +43,11 @@ func (e *execution) cacheGroup(group uint64, progress groupProgress, legs []chan
 	if legsSize > maxCachedLegsSize {
 		return
 	}
-	encoded := e.writeBuffer[:0]
-	for _, leg := range legs {
-		encoded = leg.Append(encoded)
+	cached := e.groupBuffers.takeSpare()
+	cached.group, cached.progress, cached.legs = group, progress.append(cached.progress[:0]), cached.legs[:0]
+	for index := range legs {
+		cached.legs = legs[index].Append(cached.legs)
 	}
-	cached := &cachedGroup{group: group, legs: append(channel.Entries(nil), encoded...)}
-	cached.progress = append(cached.progress, progress.append(e.writeBuffer[:0])...)
 	if e.primary.groups == nil {
 		e.primary.groups = groupCache{}
 	}
@@ -56,14 +56,40 @@ func (e *execution) cacheGroup(group uint64, progress groupProgress, legs []chan
 
 func (e *execution) evictLegs(group uint64) {
 	if cached := e.findCachedGroup(group); cached != nil {
-		cached.legs = nil
+		cached.legs = cached.legs[:0]
 	}
 }
 
 func (e *execution) evictGroup(group uint64) {
-	if e.findCachedGroup(group) != nil {
+	if cached := e.findCachedGroup(group); cached != nil {
 		delete(e.primary.groups, group%groupCacheCapacity)
+		if buffers := &e.groupBuffers; len(buffers.spares) < maxSpareGroupCount {
+			buffers.spares = append(buffers.spares, cached)
+		}
 	}
+}
+
+// groupBuffers is the memory that the usual steps of groups reuse.
+type groupBuffers struct {
+	collector legCollector
+	// progress is that of readSettledGroup, and legs and encodedLegs are those of a release.
+	progress    groupProgress
+	legs        [4]heldLeg
+	encodedLegs [maxCachedLegsSize]byte
+	// currency is that of the last leg. It is replaced, and never changed.
+	currency []byte
+	// spares are evicted groups. Only the start of a group reuses one, and that transaction reads no other's legs.
+	spares []*cachedGroup
+}
+
+func (b *groupBuffers) takeSpare() *cachedGroup {
+	last := len(b.spares) - 1
+	if last < 0 {
+		return new(cachedGroup)
+	}
+	spare := b.spares[last]
+	b.spares = b.spares[:last]
+	return spare
 }
 
 // presence says whether a rare kind of element exists. Whatever writes one sets it to mayBePresent, which lasts for the epoch.

@@ -128,7 +128,7 @@ func (e *execution) countBlocked(route paymentRoute) (int, error) {
 	if e.primary != nil {
 		state = &e.primary.blockedRoutes
 	}
-	encoded, _, err := e.getRareElement(state, appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number))
+	encoded, _, err := e.getRareElement(state, appendNumberedKey(e.elementKeyBuffer[:0], prefixBlockedRoute, route.ID, route.number))
 	count, _ := binary.Uvarint(encoded)
 	return int(count), err
 }

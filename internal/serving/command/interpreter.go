@@ -116,9 +116,10 @@ type primaryState struct {
 	// occupiedKeyFilter has every bit of the stored filter; nil means not loaded.
 	occupiedKeyFilter *big.Int
 	// outbound caches the ends of the channels by destination.
-	outbound map[int]*outboundEnd
-	splits   splitState
-	groups   groupCache
+	outbound   map[int]*outboundEnd
+	splits     splitState
+	groups     groupCache
+	rejections map[channel.ID]recentRejections
 	// held caches the stored totals if hasHeld.
 	held    channel.Held
 	hasHeld bool
@@ -176,7 +177,7 @@ func (i *Interpreter) begin(transaction Transaction, reply *resp.Writer) *execut
 // enterEpoch drops the caches of another epoch, because another primary may have written since.
 func (p *primaryState) enterEpoch(epoch gtid.Epoch) {
 	if epoch != p.epoch {
-		*p = primaryState{Settings: p.Settings, epoch: epoch, fences: map[uint16]uint64{}}
+		*p = primaryState{Settings: p.Settings, epoch: epoch, fences: map[uint16]uint64{}, rejections: map[channel.ID]recentRejections{}}
 	}
 }
 

@@ -22,7 +22,7 @@ func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reaso
 	}
 	if !found {
 		progress = groupProgress{debitedAt: uint64(e.gtid.Sequence), promises: make([]awaitedEntry, 1)}
-		e.putElement(newGroupAgeKey(entry.Group, progress.debitedAt), nil)
+		e.putElement(e.getGroupAgeKey(entry.Group, progress.debitedAt), nil)
 	}
 	count, index := &progress.promises[0].number, uint64(0)
 	for leg := range entry.Legs.List() {

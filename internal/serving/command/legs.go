@@ -60,6 +60,18 @@ type legCollector struct {
 	route paymentRoute
 	// amountByPayee sums the legs so far, up to math.MaxInt64.
 	amountByPayee map[string]int64
+	// payeeTotals holds that sum for the payee of each leg, up to the leg itself.
+	payeeTotals []int64
+}
+
+// reset keeps the memory of a usual request.
+func (c *legCollector) reset() {
+	if len(c.legs) > MaxCrossSlotLegCount || c.amountByPayee == nil {
+		*c = legCollector{amountByPayee: map[string]int64{}}
+	}
+	clear(c.legs)
+	clear(c.amountByPayee)
+	*c = legCollector{legs: c.legs[:0], amountByPayee: c.amountByPayee, payeeTotals: c.payeeTotals[:0]}
 }
 
 // checkLegChannels returns the number of the call's payments, and whether one leaves the shard. All their channels must be open.
@@ -89,7 +101,8 @@ func runCrossSlotBody(e *execution, call *Call) error {
 		}
 		return err
 	}
-	collector := &legCollector{amountByPayee: map[string]int64{}}
+	collector := &e.groupBuffers.collector
+	collector.reset()
 	if leavesShard {
 		collector.route = newGroupRoute(computeGroupID(e.gtid))
 	}
@@ -98,7 +111,7 @@ func runCrossSlotBody(e *execution, call *Call) error {
 	if e.collector = nil; err != nil {
 		return err
 	}
-	refusal, err := e.checkLocalPayees(collector.legs)
+	refusal, err := e.checkLocalPayees(collector)
 	isRemote := func(leg channel.Entry) bool { return e.primary.GetKeyOwner(leg.To) != e.primary.Shard }
 	switch {
 	case err != nil || e.precomputation.isRecording():
@@ -123,11 +136,10 @@ type legRefusal struct {
 }
 
 // checkLocalPayees returns the first refusal in this shard.
-func (e *execution) checkLocalPayees(legs []channel.Entry) (legRefusal, error) {
-	amountByPayee := map[string]int64{}
-	for index, leg := range legs {
-		if amountByPayee[string(leg.To)] += leg.Amount; e.primary.GetKeyOwner(leg.To) == e.primary.Shard {
-			if _, status, err := e.checkCredit(leg.To, leg.Currency, amountByPayee[string(leg.To)]); status != paymentOK || err != nil {
+func (e *execution) checkLocalPayees(collector *legCollector) (legRefusal, error) {
+	for index := range collector.legs {
+		if leg := &collector.legs[index]; e.primary.GetKeyOwner(leg.To) == e.primary.Shard {
+			if _, status, err := e.checkCredit(leg.To, leg.Currency, collector.payeeTotals[index]); status != paymentOK || err != nil {
 				return legRefusal{index, status}, err
 			}
 		}
@@ -163,7 +175,10 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 		payer, status, err = e.checkDebit(call)
 	}
 	leg, collector := call.newEntry(channel.KindPromisedCredit, payer), e.collector
-	leg.Currency = bytes.Clone(leg.Currency)
+	if !bytes.Equal(leg.Currency, e.groupBuffers.currency) {
+		e.groupBuffers.currency = bytes.Clone(leg.Currency)
+	}
+	leg.Currency = e.groupBuffers.currency
 	earlierAmount := collector.amountByPayee[string(leg.To)]
 	if status == paymentOK && earlierAmount > math.MaxInt64-leg.Amount {
 		status = paymentOverflow
@@ -184,6 +199,7 @@ func (e *execution) debitLeg(call *Call, key paymentKeyState) (err error) {
 		status = paymentSent
 	}
 	collector.legs, collector.amountByPayee[string(leg.To)] = append(collector.legs, leg), earlierAmount+leg.Amount
+	collector.payeeTotals = append(collector.payeeTotals, earlierAmount+leg.Amount)
 	e.putPayment(call, key, status)
 	e.writePaymentReply("ok", e.gtid)
 	return nil
@@ -245,7 +261,15 @@ func (e *execution) findDeclinedLeg(commands []*Call, stored storedReply) error 
 // writeLegsReply answers an ATOMIC whose payments are all debited, with their present state. stored is its first reply.
 func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate bool) error {
 	commands := call.queued[call.conditionCount:]
-	reply := &atomicReply{stored: bytes.Clone(stored.reply)}
+	// One allocation holds the stored reply and the legs' keys.
+	size := len(stored.reply)
+	for _, command := range commands {
+		if command.isLeg() {
+			size += len(command.operands[paymentKeyIndex])
+		}
+	}
+	copied := append(make([]byte, 0, size), stored.reply...)
+	reply := &atomicReply{stored: slices.Clip(copied), legs: make([]atomicLeg, 0, len(commands))}
 	if err := e.findDeclinedLeg(commands, stored); err != nil {
 		return err
 	}
@@ -262,7 +286,8 @@ func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate b
 			return err
 		}
 		destination := e.primary.GetSlotOwner(command.transfer.toSlot)
-		reply.legs = append(reply.legs, atomicLeg{index, command.transfer.toSlot, destination, bytes.Clone(command.operands[paymentKeyIndex]), command.isCrossSlot()})
+		copied = append(copied[len(copied):], command.operands[paymentKeyIndex]...)
+		reply.legs = append(reply.legs, atomicLeg{index, command.transfer.toSlot, destination, slices.Clip(copied), command.isCrossSlot()})
 		if state.isPending {
 			ticket, pendingRoutes[state.route] = e.newTicket(state.route, stored.gtid), true
 		} else if creditToken, err := e.findCreditToken(state, command.transfer.toSlot); err != nil {

@@ -199,6 +199,22 @@ func decodePaymentTerms(encoded, paymentKey []byte) (paymentTerms, error) {
 	return terms, input.err
 }
 
+// skipToMemo is decodePaymentTerms for the memo alone. It does not allocate.
+func (d *decoder) skipToMemo() []byte {
+	skipAccount := func() {
+		d.readUvarint()
+		d.readBytes()
+	}
+	if d.readUvarint() == 0 {
+		d.readUvarint()
+		skipAccount()
+		d.readUvarint()
+	}
+	skipAccount()
+	skipAccount()
+	return d.remaining
+}
+
 var errMalformedRecord = errors.New("decode stored record: a field is truncated or out of range")
 
 // decoder reads a stored record. After a failure err is set and reads return zero values.

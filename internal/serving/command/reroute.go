@@ -40,10 +40,10 @@ func (e *execution) putVoid(route paymentRoute) {
 // takeVoid reports whether the entry at route is void, and deletes that mark. A promise is void unless its group awaits it.
 func (e *execution) takeVoid(route paymentRoute, entry *channel.Entry) (bool, error) {
 	if entry.Kind == channel.KindPromise {
-		progress, _, err := e.readGroup(entry.Group)
+		progress, err := e.readSettledGroup(entry.Group)
 		return !slices.Contains(progress.promises, newAwaitedEntry(route, entry)), err
 	}
-	key := appendNumberedKey(nil, prefixVoid, route.ID, route.number)
+	key := appendNumberedKey(e.elementKeyBuffer[:0], prefixVoid, route.ID, route.number)
 	_, isVoid, err := e.getRareElement(&e.primary.voidMarks, key)
 	if isVoid {
 		e.hasWritten = true
@@ -68,7 +68,7 @@ func (e *execution) dropGroup(group uint64, result *ChannelResult) error {
 	}
 	legs, err := e.listLegs(group)
 	for _, leg := range legs {
-		e.transaction.DeleteElement(leg.elementKey)
+		e.transaction.DeleteElement(e.getLegKey(group, leg.index))
 	}
 	e.deleteGroup(group, progress)
 	result.Finished = append(result.Finished, FinishedGroup{Group: group, IsForeign: true})

@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 
 	"example.com/cascade/internal/model/channel"
@@ -65,19 +64,30 @@ func newReservedKey(kind byte, route paymentRoute, suffix []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(appendChannelID(key, route.ID), route.number), suffix...)
 }
 
+// readRecordedMemo returns the value at key, and its memo if it is a payment's record. The memo is valid until the next call.
+func (e *execution) readRecordedMemo(key []byte) (memo []byte, value storedValue, err error) {
+	if value, err = e.readValue(key); err != nil || value.kind != kindPayment {
+		return nil, value, err
+	}
+	record, err := decodePaymentRecord(value)
+	input := decoder{remaining: record.terms, err: err}
+	e.memoBuffer = append(e.memoBuffer[:0], input.skipToMemo()...)
+	return e.memoBuffer, value, input.err
+}
+
 // putStep records the refund or the local credit of entry. That record lasts at least as long as the payment's own.
 func (e *execution) putStep(kind byte, route paymentRoute, entry *channel.Entry, status paymentStatus) error {
-	memo, memoErr := readMemo(e.reader, entry.Key)
-	payment, err := e.readValue(entry.Key)
-	if err := cmp.Or(memoErr, err); err != nil {
+	memo, payment, err := e.readRecordedMemo(entry.Key)
+	if err != nil {
 		return err
 	}
 	terms := newEntryTerms(entry)
-	if memo != nil {
+	if payment.kind == kindPayment {
 		terms.memo = memo
 	}
 	e.reservedSize += len(terms.memo)
-	e.putRecord(newReservedKey(kind, route, entry.Key), e.newPaymentRecord(terms.append(nil, entry.Key), status), payment.encoding == kindTimedPayment)
+	e.termsBuffer = terms.append(e.termsBuffer[:0], entry.Key)
+	e.putRecord(newReservedKey(kind, route, entry.Key), e.newPaymentRecord(e.termsBuffer, status), payment.encoding == kindTimedPayment)
 	return nil
 }
 

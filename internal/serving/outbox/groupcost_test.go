@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/serving/outbox"
 )
 
 func formatFeePayment(index int, payee string) string {
@@ -23,4 +25,22 @@ func TestSettlementLooksUpFewElementsForEachGroup(t *testing.T) {
 		t.Errorf("read_count=%d for group_count=%d, expected at most %d each", store.UnpredictedReadCount, groupCount, maxReadsPerGroup)
 	}
 	c.expectBalances(100-3*groupCount, 100, 100+2*groupCount, 100+groupCount)
+}
+
+func TestReceiptsReadNoRejectionAgain(t *testing.T) {
+	const paymentCount = 100
+	c := newCluster(t)
+	c.shards[0].isStalled = true
+	store := c.shards[1].store
+	store.VisitedCount = 0
+	for index := range paymentCount {
+		c.debit("TRANSFER {0}p%d {0}a {1}unknown 1", index)
+		c.run(outbox.TickInterval)
+	}
+	if _, inbound := c.readEnds(1); inbound.LastRejection != paymentCount || store.VisitedCount > paymentCount {
+		t.Errorf("visited_count=%d for rejection_count=%d, expected at most %d for as many", store.VisitedCount, inbound.LastRejection, paymentCount)
+	}
+	c.shards[0].isStalled = false
+	c.run(time.Second)
+	c.expectBalances(100, 100, 100, 100)
 }
