@@ -27,6 +27,7 @@ func parseAtomic(call *Call) (err error) {
 	if call.idempotency, err = parseIdempotencyKey(call.operands[1], call.operands[2], call.spec, call.operands); err != nil {
 		return err
 	}
+	call.queued, call.spareCommands = call.spareCommands[:0], nil
 	remaining := call.operands[3:]
 	for len(remaining) > 0 && !commandspec.IsKeyword(remaining[0], "do") {
 		if remaining, err = call.addCondition(remaining); err != nil {
@@ -58,7 +59,7 @@ func (c *Call) addCommand(arguments [][]byte) (remaining [][]byte, err error) {
 		return nil, newReplyError("ERR argument_count '%s' is not an integer from 1 to %d, the number of arguments that follow it",
 			truncateForError(arguments[0]), len(arguments)-1)
 	}
-	command := &Call{Request: resp.Request{Arguments: arguments[1 : 1+count]}}
+	command := c.newCommand(arguments[1 : 1+count])
 	if err := command.resolve(); err != nil {
 		return nil, err
 	}
@@ -69,6 +70,19 @@ func (c *Call) addCommand(arguments [][]byte) (remaining [][]byte, err error) {
 		return nil, err
 	}
 	return arguments[1+count:], c.addQueued(command)
+}
+
+// newCommand returns the call that addQueued is about to append. It reuses the memory of an earlier ATOMIC's call at that index.
+func (c *Call) newCommand(arguments [][]byte) *Call {
+	var command *Call
+	if count := len(c.queued); count < cap(c.queued) {
+		command = c.queued[:count+1][count]
+	}
+	if command == nil {
+		command = new(Call)
+	}
+	*command = Call{Request: resp.Request{Arguments: arguments}, keys: command.keys[:0], transfer: transferOperands{terms: command.transfer.terms[:0]}}
+	return command
 }
 
 func runAtomic(e *execution, call *Call) error {

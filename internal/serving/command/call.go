@@ -40,7 +40,9 @@ type Call struct {
 	getScanScope   func() ScanScope // SCAN; nil covers every key
 	queued         []*Call          // EXEC, and ATOMIC with its conditionCount conditions first
 	conditionCount int
-	watches        []*watchedKey // WATCH and EXEC
+	// spareCommands is the queued of an earlier ATOMIC, for reuse.
+	spareCommands []*Call
+	watches       []*watchedKey // WATCH and EXEC
 	// earlierWatches is set for WATCH, and describes the WATCH calls that precede it.
 	earlierWatches watchCalls
 	// hasCrossSlotLegs is set for an ATOMIC with a to_key in another slot.
@@ -183,9 +185,12 @@ func (c *Call) Size() int { return c.size }
 
 // Reset drops the call's references to large buffers. Call it before pooling the Call.
 func (c *Call) Reset() {
-	const retainedSize, retainedKeyCount = 4 << 10, 64
+	const retainedSize, retainedKeyCount, retainedCommandCount = 4 << 10, 64, 4
 	if c.size > retainedSize || cap(c.keys) > retainedKeyCount || c.queued != nil && c.spec != atomicSpec {
 		*c = Call{}
+	}
+	if len(c.queued) > 0 && len(c.queued) <= retainedCommandCount {
+		c.spareCommands = c.queued
 	}
 	c.queued = nil
 }

@@ -142,19 +142,19 @@ func (t *Ticket) writeAtomicReply(reply *resp.Writer, status string) {
 		reply.WriteArray(0)
 		return
 	}
-	elements := resp.SplitArray(t.atomic.stored)
-	for _, leg := range t.atomic.legs {
-		var credited resp.Writer
-		if leg.isCrossSlot {
-			writeCreditedReply(&credited, "ok", t.token, t.findCreditToken(leg.slot))
-		} else { // Its one token must cover its credit too.
-			writeShortReply(&credited, "ok", t.findCreditToken(leg.slot))
-		}
-		elements[leg.index] = credited.Buffer
-	}
+	elements, legs := resp.SplitArray(t.atomic.stored), t.atomic.legs
 	reply.WriteArray(len(elements))
-	for _, element := range elements {
-		reply.Buffer = append(reply.Buffer, element...)
+	for index, element := range elements {
+		if len(legs) == 0 || legs[0].index != index {
+			reply.Buffer = append(reply.Buffer, element...)
+			continue
+		}
+		if creditToken := t.findCreditToken(legs[0].slot); legs[0].isCrossSlot {
+			writeCreditedReply(reply, "ok", t.token, creditToken)
+		} else { // Its one token must cover its credit too.
+			writeShortReply(reply, "ok", creditToken)
+		}
+		legs = legs[1:]
 	}
 }
 
