@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// While other groups are queued, one deferred group runs in each deferredInterval.
+	// While other groups are queued, one expensive group runs in each deferredInterval.
 	deferredInterval = time.Millisecond
 	// Deferred groups are paced for paymentProtectionTime after a payment.
 	paymentProtectionTime = time.Second
@@ -33,8 +33,8 @@ const (
 // deferredQueue holds the groups that must not delay payments: expensive ones, those
 // that conflict with the background request, and the later ones of their streams.
 type deferredQueue struct {
-	groups []*Group
-	// scanCount identifies a call of findReady.
+	streamQueues
+	// scanCount identifies a call of executeQueued.
 	scanCount uint64
 
 	lastExecutedAt, lastPaymentAt, nextLargeAt time.Time
@@ -43,35 +43,10 @@ type deferredQueue struct {
 	windowEnd  gtid.Sequence
 }
 
-func (q *deferredQueue) insert(index int, group *Group) {
-	group.Stream.deferredCount++
-	q.groups = slices.Insert(q.groups, index, group)
-}
-
-func (q *deferredQueue) remove(index int) *Group {
-	group := q.groups[index]
-	group.Stream.deferredCount--
-	q.groups = slices.Delete(q.groups, index, index+1)
-	return group
-}
-
 func (q *deferredQueue) removeAll() []*Group {
-	groups := q.groups
-	for _, group := range groups {
-		group.Stream.deferredCount = 0
-	}
+	groups := q.streamQueues.removeAll()
 	*q = deferredQueue{scanCount: q.scanCount}
 	return groups
-}
-
-// findReady returns the index of the oldest group that is the first of its stream and isReady, or -1.
-func (q *deferredQueue) findReady(isReady func(*Group) bool) int {
-	q.scanCount++
-	return slices.IndexFunc(q.groups, func(group *Group) bool {
-		isFirst := group.Stream.lastScan != q.scanCount
-		group.Stream.lastScan = q.scanCount
-		return isFirst && isReady(group)
-	})
 }
 
 func (q *deferredQueue) protectsPayments(now time.Time) bool {
@@ -100,8 +75,7 @@ func (p *pipeline) shouldDefer(group *Group) bool {
 
 // waitsForLargeRequests reports whether group, which is about to be deferred, may wait for large requests or their pacing.
 func (p *pipeline) waitsForLargeRequests(group *Group) bool {
-	return p.background.isActive() || group.needsPacing() && p.now.Before(p.deferred.nextLargeAt) ||
-		slices.ContainsFunc(p.deferred.groups, (*Group).IsLargeWrite)
+	return p.background.isActive() || group.needsPacing() && p.now.Before(p.deferred.nextLargeAt) || p.deferred.largeWriteCount > 0
 }
 
 func (p *pipeline) isDeferredReady(group *Group) bool {
@@ -128,24 +102,64 @@ func (p *pipeline) isOverdue(group *Group) bool {
 	return p.now.Sub(group.submittedAt) >= p.limits.deferredTimeout
 }
 
-// executeDeferred advances one deferred group, and reports whether another could follow at once.
+// findReady returns the index of the oldest deferred group of one kind that is the first of its stream and ready, or -1.
+func (p *pipeline) findReady(isExpensive bool) int {
+	return slices.IndexFunc(p.deferred.groups, func(head deferredGroup) bool {
+		return head.isExpensive() == isExpensive && p.isDeferredReady(head.Group)
+	})
+}
+
+// executeDeferred advances some deferred groups, and reports whether more could follow at once.
 func (p *pipeline) executeDeferred() bool {
 	if p.overlay == nil {
 		return false
 	}
 	p.releaseBackgroundKeys()
+	// Those that have waited for one large request's keys do not also wait for the next one's.
+	if p.executeCheapDeferred() {
+		return true
+	}
+	return p.overlay != nil && p.executeExpensiveDeferred()
+}
+
+// executeCheapDeferred does not pace the groups that have only waited for others. A stream that
+// has had one expensive request would otherwise stay in the queue for as long as its payments arrive.
+func (p *pipeline) executeCheapDeferred() (hasMore bool) {
+	for cost := 0; p.overlay != nil && p.deferred.cheapCount > 0; {
+		index := p.findReady(false)
+		if index < 0 {
+			return false
+		}
+		if cost >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
+			return true
+		}
+		group := p.deferred.groups[index].Group
+		switch cost += group.getStepCost(); {
+		case group.FollowsRefusal():
+			p.refuseDeferred(index, ReasonFollowsRefusal)
+		case p.isOverdue(group):
+			p.refuseDeferred(index, ReasonOverload)
+		case !p.hasCapacity(p.limits.overlaySize):
+			return false
+		default:
+			if removed := p.deferred.remove(index); !p.executeGroup(group) {
+				p.deferred.restore(removed)
+				return false
+			}
+		}
+	}
+	return false
+}
+
+func (p *pipeline) executeExpensiveDeferred() (hasMore bool) {
 	if !p.queued.isEmpty() && p.now.Sub(p.deferred.lastExecutedAt) < deferredInterval {
 		return false
 	}
-	// Those that have waited for one large request's keys do not also wait for the next one's.
-	index := p.deferred.findReady(func(group *Group) bool { return group.hasWaitedForKeys() && p.isDeferredReady(group) })
-	if index < 0 {
-		index = p.deferred.findReady(p.isDeferredReady)
-	}
+	index := p.findReady(true)
 	if index < 0 {
 		return false
 	}
-	group := p.deferred.groups[index]
+	group := p.deferred.groups[index].Group
 	isPrecomputed := p.background.group == group
 	// Half of the overlay is kept for payments.
 	canExecute := p.progress.Commit >= p.deferred.windowEnd && p.hasCapacity((p.limits.overlaySize+1)/2)
@@ -167,7 +181,7 @@ func (p *pipeline) executeDeferred() bool {
 }
 
 func (p *pipeline) refuseDeferred(index int, reason Reason) {
-	group := p.deferred.remove(index)
+	group := p.deferred.remove(index).Group
 	if p.background.group == group {
 		p.background.stop()
 	}
@@ -181,10 +195,11 @@ func (p *pipeline) executeDeferredGroup(index int) {
 			return
 		}
 	}
-	group, start, previousSize := p.deferred.remove(index), time.Now(), p.uncommittedSize+p.transaction.Size()
+	removed, start, previousSize := p.deferred.remove(index), time.Now(), p.uncommittedSize+p.transaction.Size()
+	group := removed.Group
 	if !p.executeGroup(group) {
 		group.needsPrecomputation = group.precomputation != nil
-		p.deferred.insert(index, group)
+		p.deferred.restore(removed)
 	}
 	if p.overlay == nil {
 		return

@@ -25,6 +25,9 @@ func (p *pipeline) executeQueued() bool {
 			floor = min(floor, queue[0].prefetchedAt)
 		}
 	}
+	if len(p.deferred.groups) > 0 && !p.deferred.groups[0].mayBeLarge {
+		floor = min(floor, p.deferred.groups[0].prefetchedAt)
+	}
 	p.overlay.trim(p.background.limitFloor(floor))
 	p.deferred.scanCount++
 	hasMore := p.executeQueue(&p.queued.channels, maxStepChannelCost)
@@ -53,7 +56,7 @@ func (p *pipeline) executeQueue(queue *groupQueue, maxCost int) (hasMore bool) {
 			if group.OnDelay != nil && p.waitsForLargeRequests(group) {
 				group.OnDelay()
 			}
-			p.deferred.insert(len(p.deferred.groups), group)
+			p.deferred.addLast(group)
 		default:
 			if group.hasPayment {
 				p.deferred.lastPaymentAt = p.now

@@ -130,10 +130,6 @@ func (g *Group) isExpensive() bool { return g.mayBeLarge || g.getCost() >= minEx
 // IsLarge reports whether the group would delay others that wait behind it.
 func (g *Group) IsLarge() bool { return g.needsPrecomputation || g.getCost() >= minLargeCost }
 
-func (g *Group) hasWaitedForKeys() bool {
-	return g.checkedGeneration != 0 && g.hasConflict && !g.isExpensive()
-}
-
 // IsLargeWrite reports whether the group has large requests that write, and so may be queued for seconds.
 func (g *Group) IsLargeWrite() bool {
 	return (g.needsPrecomputation || g.argumentCount+g.argumentSize>>10 >= minLargeCost) && g.requests[g.Len()-1].call.IsWrite()

@@ -2,15 +2,17 @@ package executor
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/serving/command"
 )
 
 // saturate keeps the executor from executing anything more until the function that it returns is called.
-func (f *channelFixture) saturate() (resume func()) {
+func (f *fixture) saturate() (resume func()) {
 	synctest.Wait()
 	limit := f.executor.limits.uncommittedSize
 	f.executor.limits.uncommittedSize = 0
@@ -77,5 +79,29 @@ func TestBacklogOfDeliveriesStopsNoClient(t *testing.T) {
 		resume()
 		f.Commit()
 		read.expectReplies(fmt.Sprint(100 + maxStepChannelCost))
+	})
+}
+
+// The clock stands still, so nothing that is paced runs while the queue of requests has a group.
+func TestPaymentsBehindExpensiveRequestAreNotPaced(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		const paymentCount = 2 * maxStepRequests
+		f.execute("MSET {a}from 1000 {a}to 0")
+		f.Engine.ReadDelay = time.Hour
+		waitsForDisk := f.newClient().submit("TRANSFER {a}slow {a}from {a}to 1")
+		f.Engine.ReadDelay = 0
+		resume, shared := f.saturate(), f.newClient()
+		shared.submit("EXISTS" + strings.Repeat(" {a}key", minExpensiveCost))
+		var payments []*testGroup
+		for index := range paymentCount {
+			payments = append(payments, shared.submit(fmt.Sprintf("TRANSFER {a}%d {a}from {a}to 1", index)))
+		}
+		resume()
+		f.Commit()
+		for index, payment := range payments {
+			payment.expectReplies(fmt.Sprintf("[ok 0:1:%d]", 3+index))
+		}
+		waitsForDisk.expectNoReply()
+		time.Sleep(4 * time.Hour)
 	})
 }
