@@ -12,6 +12,8 @@ const (
 	// During an overload a sender keeps what the node answers in maxBacklogDelay, but at least minBacklogLimit requests.
 	maxBacklogDelay = 500 * time.Millisecond
 	minBacklogLimit = 8
+	// An overloaded node can leave one connection without a reply for seconds. A longer silence is an outage.
+	maxOverloadSilence = 3 * time.Second
 )
 
 // BacklogLimiter bounds the requests that a sender keeps for a node that answers more slowly than they arrive. That node cannot:
@@ -37,7 +39,7 @@ func (l *BacklogLimiter) RecordReply(now, age time.Duration, isResult bool, coun
 		l.isLate = false
 		return
 	}
-	if silence := now - l.repliedAt; !l.isOverloaded && (!l.isLate || silence >= MaxSoleDelay) {
+	if silence := now - l.repliedAt; !l.isOverloaded && (!l.isLate || silence >= maxOverloadSilence) {
 		*l = BacklogLimiter{isLate: true, lateSince: now, minCallCount: countCalls(), sampledAt: now}
 	} else {
 		l.resultCount *= math.Exp(-float64(silence) / float64(maxBacklogDelay))
@@ -55,9 +57,9 @@ func (l *BacklogLimiter) RecordReply(now, age time.Duration, isResult bool, coun
 	}
 }
 
-// IsOverloaded reports whether the backlog is limited at now. That ends after MaxSoleDelay without a refusal, or without a reply.
+// IsOverloaded reports whether the backlog is limited at now. That ends after MaxSoleDelay without a refusal, and in an outage.
 func (l *BacklogLimiter) IsOverloaded(now time.Duration) bool {
-	if l.isOverloaded && now-min(l.refusedAt, l.repliedAt) >= MaxSoleDelay {
+	if l.isOverloaded && (now-l.refusedAt >= MaxSoleDelay || now-l.repliedAt >= maxOverloadSilence) {
 		*l = BacklogLimiter{}
 	}
 	return l.isOverloaded

@@ -78,7 +78,7 @@ func TestBacklogThatDoesNotGrowIsNotLimited(t *testing.T) {
 func TestOutageEndsTheLimitOnTheBacklog(t *testing.T) {
 	var m backlogModel
 	m.run(10*time.Second, true, arriveAt(200))
-	m.run(MaxSoleDelay, false, arriveAt(50))
+	m.run(maxOverloadSilence, false, arriveAt(50))
 	if m.run(5*time.Second, false, arriveAt(50)); m.refusedCount > 0 {
 		t.Errorf("refused_count=%d while the node is silent, expected the requests to wait", m.refusedCount)
 	}
