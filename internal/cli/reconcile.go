@@ -94,9 +94,13 @@ func (l *halfPaymentList) addLosses(ctx context.Context, operation adminapi.Oper
 func (l *halfPaymentList) addPayment(payment reconcile.HalfPayment) {
 	if l.isJSON {
 		l.payments = append(l.payments, payment)
-	} else {
-		fmt.Fprintf(l.output, "lost %s: channel=%s key=%q from=%q to=%q amount=%d\n", payment.Lost, payment.ID, payment.Key, payment.From, payment.To, payment.Amount)
+		return
 	}
+	label := "lost " + string(payment.Lost)
+	if payment.IsReversal {
+		label = "credit to reverse"
+	}
+	fmt.Fprintf(l.output, "%s: channel=%s key=%q from=%q to=%q amount=%d\n", label, payment.ID, payment.Key, payment.From, payment.To, payment.Amount)
 }
 
 // listBeforeRepair runs the check that precedes repair. A failure of that check is the repair's to report.

@@ -103,7 +103,15 @@ func (h *Host) serveHalfPayments(request *http.Request) (page reconcile.HalfPaym
 	if err != nil {
 		return page, err
 	}
-	if loss.IsEmpty() || !cut.MayHaveLost(loss.Range, h.routes.Load().GetPublishedEpoch) {
+	mayHaveLost := cut.MayHaveLost(loss.Range, h.routes.Load().GetPublishedEpoch)
+	if loss.IsReversal {
+		reversal, err := reader.FindReversal(loss.ID, cut)
+		if err != nil {
+			return page, err
+		}
+		mayHaveLost = reversal != nil && loss.IsInbound && loss.Heir == 0 && reversal.After <= loss.After && loss.Last <= reversal.Last
+	}
+	if loss.IsEmpty() || !mayHaveLost {
 		return page, jsonhttp.Errorf(http.StatusConflict, "channel=%s does not lack the entries after=%d up to last=%d; half payments are listed only before their repair", loss.ID, loss.After, loss.Last)
 	}
 	batches, err := takeBatches(reader, &loss.Range)
@@ -146,6 +154,15 @@ func (h *Host) serveRepair(request *http.Request) (result nodeapi.RepairResult, 
 	reader, err := h.newChannelReader(request.Context(), repair.ID)
 	if err != nil {
 		return result, err
+	}
+	if repair.IsReversal && repair.Destination == h.spec.Shard {
+		return nodeapi.RepairResult{Last: repair.Last}, reader.Reverse(repair.ID, func(applied channel.Position, kept uint64) (channel.Position, error) {
+			call := command.NewRewindCall(repair.ID, applied, kept)
+			if err := h.executeRepair(request, call); err != nil {
+				return applied, err
+			}
+			return call.GetChannelResult().Receipt.Applied, nil
+		})
 	}
 	newCall, err := h.prepareRepair(reader, repair)
 	batches := []channel.Batch{{}}

@@ -117,7 +117,7 @@ func (a *channelAudit) checkHealth() error {
 
 // repairChannel returns once audit shows no loss, and the source has reopened the channel and settled the entries of report.
 func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelAudit, report *adminapi.ChannelLoss) (err error) {
-	for len(audit.listLosses()) > 0 || audit.outbound.Stop != "" || audit.awaitsReceipt || audit.outbound.Settled.Number < report.Last {
+	for len(audit.listLosses()) > 0 || audit.outbound.Stop != "" || audit.awaitsReceipt || !report.IsReversal && audit.outbound.Settled.Number < report.Last {
 		switch t.setDetail(fmt.Sprintf("waiting for channel %s to reopen", id)); {
 		case audit.loss != nil:
 			err = t.applyRepairs(ctx, audit.loss.GetLoser(), *audit.loss, nil)
@@ -145,7 +145,7 @@ func (t *task) repairChannel(ctx context.Context, id channel.ID, audit *channelA
 func (t *task) applyRepairs(ctx context.Context, shard int, loss reconcile.Loss, heirRange *channel.HeirRange) error {
 	for unread := loss.Range; !unread.IsEmpty(); {
 		t.setDetail(fmt.Sprintf("repairing lost %ss of channel %s: %d entries remain", loss.Half, loss.ID, unread.Last-unread.After))
-		result, err := t.sendRepair(ctx, shard, nodeapi.RepairRequest{Half: loss.Half, Range: unread, HeirRange: heirRange})
+		result, err := t.sendRepair(ctx, shard, nodeapi.RepairRequest{Half: loss.Half, Range: unread, IsReversal: loss.IsReversal, HeirRange: heirRange})
 		if err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ const (
 type RepairRequest struct {
 	Half reconcile.Half `json:"lost"`
 	reconcile.Range
+	// IsReversal makes the destination compare both journals itself, and reverse its entries that differ.
+	IsReversal bool `json:"reversal,omitempty"`
 	// HeirRange is set in a request to an heir of that end, and has the Range.
 	HeirRange *channel.HeirRange `json:"heir_range,omitempty"`
 }

@@ -10,7 +10,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// ErrDiverged means that the ends hold different entries or outcomes under one number, so that neither can repair the other.
+// ErrDiverged means that the ends hold different entries or outcomes under one number. Reader.AuditChannel returns it only if no repair exists.
 var ErrDiverged = errors.New("the ends of the channel have diverged")
 
 // Cut holds three linearizable reads of a channel, in the order in which they were made. An absent end is zero.

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"errors"
 	"fmt"
 
 	"example.com/cascade/internal/model/channel"
@@ -52,7 +53,9 @@ func (r Reader) AuditChannel(id channel.ID, sourceEpoch gtid.Epoch) (result Resu
 			return result, err
 		}
 	}
-	result.Totals, result.Loss, err = audit.Finish()
+	if result.Totals, result.Loss, err = audit.Finish(); errors.Is(err, ErrDiverged) {
+		result.Loss, err = r.auditReversal(id, result.Cut, err)
+	}
 	return result, err
 }
 

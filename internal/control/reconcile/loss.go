@@ -75,14 +75,16 @@ func (r *Range) Take(batches []channel.Batch) (taken []channel.Batch, err error)
 type Loss struct {
 	Half Half `json:"lost"`
 	Range
+	// IsReversal is set with HalfDebit if the source has settled other entries under these numbers. The repair takes their credits back.
+	IsReversal bool `json:"reversal,omitempty"`
 	// Count entries are half payments, which move Amount. The others were rejected, or only asked for a promise.
 	Count  uint64 `json:"count"`
 	Amount uint64 `json:"amount,string"`
 }
 
-// GetLoser returns the shard of the end that has lost the entries.
+// GetLoser returns the shard of the end that has lost the entries, or must reverse them.
 func (l *Loss) GetLoser() int {
-	if l.Half == HalfCredit {
+	if l.Half == HalfCredit || l.IsReversal {
 		return l.Destination
 	}
 	return l.Source
@@ -96,6 +98,8 @@ type HalfPayment struct {
 	From   string `json:"from"`
 	To     string `json:"to"`
 	Amount int64  `json:"amount"`
+	// IsReversal is that of the Loss.
+	IsReversal bool `json:"reversal,omitempty"`
 }
 
 func isHalfPayment(entry *channel.Entry, reason channel.Reason) bool {
@@ -107,7 +111,7 @@ func (l *Loss) ListHalfPayments(batch channel.Batch) (payments []HalfPayment) {
 	number := batch.Previous.Number
 	for entry := range batch.Entries.List() {
 		if number++; isHalfPayment(entry, batch.Rejected.FindReason(number)) {
-			payments = append(payments, HalfPayment{l.Half, l.ID, string(entry.Key), string(entry.From), string(entry.To), entry.Amount})
+			payments = append(payments, HalfPayment{l.Half, l.ID, string(entry.Key), string(entry.From), string(entry.To), entry.Amount, l.IsReversal})
 		}
 	}
 	return payments

@@ -115,6 +115,8 @@ type Inbound struct {
 	AgreedEpoch gtid.Epoch `json:"agreed_epoch,omitempty"`
 	// IsSourceRepaired is set once the source of the destination's imposed fork has delivered with HasAgreedEverywhere, and with no HeirRanges that are missing here.
 	IsSourceRepaired bool `json:"source_repaired,omitempty"`
+	// RewindCount rises whenever a repair removes entries from this end, whose numbers others then take.
+	RewindCount uint64 `json:"rewind_count,omitempty"`
 	// SourceEpoch is the highest that has delivered. Earlier ones no longer can.
 	SourceEpoch gtid.Epoch `json:"source_epoch"`
 	// Journal is the time in the key of the newest journal batch.

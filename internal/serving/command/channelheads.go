@@ -18,7 +18,8 @@ import (
 //	outbound head: prefixOutbound, channel -> settled position, refunded total, rejection hash,
 //	               last refund, credit GTID, agreed epoch, journal time, displacement count, last blocked, moved total, stop (text)
 //	inbound head:  prefixInbound, channel -> applied position, credited total, rejection hash,
-//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked, last taken, agreed epoch, is source repaired
+//	               last rejection, source epoch, journal time, confirmed, replay epoch, last blocked, last taken, agreed epoch, is source repaired,
+//	               rewind count unless it is 0
 
 const channelIDSize = 4
 
@@ -103,6 +104,9 @@ func (e *execution) putInbound(head *channel.Inbound) {
 	value := appendUvarints(appendPosition(e.writeBuffer[:0], head.Applied),
 		head.CreditedTotal, head.Rejections, head.LastRejection, uint64(head.SourceEpoch), uint64(head.Journal), head.Confirmed, uint64(head.ReplayEpoch), head.LastBlocked,
 		head.LastTaken, uint64(head.AgreedEpoch), encodeBoolean(head.IsSourceRepaired))
+	if head.RewindCount > 0 {
+		value = appendUvarints(value, head.RewindCount)
+	}
 	e.putElement(appendChannelKey(e.elementKeyBuffer[:0], prefixInbound, head.ID), value)
 }
 
@@ -113,6 +117,9 @@ func decodeInbound(id channel.ID, encoded []byte) (channel.Inbound, error) {
 		SourceEpoch: gtid.Epoch(input.readUvarint()), Journal: int64(input.readUvarint()), Confirmed: input.readUvarint(),
 		ReplayEpoch: gtid.Epoch(input.readUvarint()), LastBlocked: input.readUvarint(), LastTaken: input.readUvarint(),
 		AgreedEpoch: gtid.Epoch(input.readUvarint()), IsSourceRepaired: input.readUvarint() == 1,
+	}
+	if len(input.remaining) > 0 {
+		head.RewindCount = input.readUvarint()
 	}
 	return head, input.err
 }

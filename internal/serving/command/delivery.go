@@ -119,7 +119,7 @@ func (e *execution) applyEntries(head *channel.Inbound, batch channel.Batch, dec
 		e.addRejection(head, rejection)
 	}
 	if len(decided.Entries) > 0 {
-		head.Journal = e.putJournal(reservedInbound, head.ID, decided, head.Applied.Number, head.Journal, 0)
+		head.Journal = e.putJournal(reservedInbound, head.ID, decided, head.Applied.Number, head.Journal, head.RewindCount)
 	}
 	return nil
 }

@@ -108,6 +108,7 @@ func (x *JournalIndex) readInboundJournal(reader Reader, id journalID, after uin
 	if err != nil {
 		return nil, err
 	}
+	id.displacementCount = head.RewindCount
 	batches, err := x.walkJournal(reader, id, journalLink{head.Applied.Number, head.Journal}, after, head.Applied.Number, maxSize)
 	for index := 0; index < len(batches) && err == nil; index++ { // A replay may have overruled the batches' own.
 		_, end := batches[index].CutAfter(head.Applied.Number)

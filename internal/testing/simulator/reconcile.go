@@ -83,11 +83,30 @@ func (c *cluster) repairChannel(id channel.ID, loss *reconcile.Loss) error {
 		c.statistics["lifted_fence"]++
 		return c.submitRepair(id.Destination, newCall, id, channel.Batch{})
 	}
+	if loss.IsReversal {
+		c.statistics["reversed_entries"]++
+		return c.reverseEntries(id)
+	}
 	c.statistics["repaired_lost_"+string(loss.Half)]++
 	if loss.Half == reconcile.HalfDebit {
 		newCall = func(batch channel.Batch) (*command.Call, error) { return command.NewRestoreCall(id, batch) }
 	}
 	return c.applyRepairs(loss.GetLoser(), newCall, loss.Range)
+}
+
+func (c *cluster) reverseEntries(id channel.ID) error {
+	reader := reconcile.Reader{ReadState: c.readChannels, ReadJournal: c.readJournal}
+	return reader.Reverse(id, func(applied channel.Position, kept uint64) (channel.Position, error) {
+		var call *command.Call
+		err := c.submitRepair(id.Destination, func(channel.Batch) (*command.Call, error) {
+			call = command.NewRewindCall(id, applied, kept)
+			return call, nil
+		}, id, channel.Batch{Previous: applied})
+		if err != nil {
+			return applied, err
+		}
+		return call.GetChannelResult().Receipt.Applied, nil
+	})
 }
 
 func (c *cluster) reconcileHeirs(id channel.ID, cut reconcile.Cut, shouldRepair bool) (lossCount int, err error) {
