@@ -70,6 +70,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Payments across a split](payments-across-splits.md)
 - [Only the debit may be refused](step-budget.md)
 - [Reconciling payments between shards](reconcile.md)
+- [Channels whose ends have settled different entries](diverged-channels.md)
 - [Who may read a channel's journal](journal-access.md)
 - [Holds that end by a committed time](holds.md)
 - [A hold horizon that gains only elapsed time](monotonic-hold-horizon.md)

@@ -25,7 +25,7 @@ Only the last was built. With three shards on three busy cores it took 0.4 s und
 - **A replay repeats the recorded outcome.** A payment that was refunded stays rejected even if its payee exists by now, and a credit opens an account that was lost with it.
 - **A restored debit ignores the floor.** The payee may have spent the credit. The alternative, taking the credit back, would contradict an `ok`. The command names the overdrafts.
 - **Repairs are merged into batches of 64 KiB.** The journal has one batch for each delivery, about one a millisecond, so repairing them one by one would take a commit for each millisecond of lag.
-- **Diverged ends are reported and not repaired.** Neither end is a prefix of the other, so any automatic choice would contradict replies of one side.
+- **Diverged ends were at first reported and not repaired.** Neither end is a prefix of the other, so any automatic choice contradicts replies of one side. [Now the source's count](diverged-channels.md).
 
 ## Tests
 

@@ -18,8 +18,25 @@ The survivors see the same whether the lost region has forked or not. They need 
 A split that had only copied may therefore be finished by a failover. That loses nothing: the child takes the frames that it lacks from the source (H8).
 If no copy is reachable and no region is provably empty, the command is refused. `--allow-unshared` overrides that, and says which disks must be emptied.
 
-**What remains.** The recovery cannot see a split of which no survivor has heard. Since [a tester showed that](bugs/abandoned-child-takes-slots.md), the fork waits until all but one of the source's nodes in each other region know the split. A recovery from that one node alone, with all nodes of the child down, still misses it.
+**What remains.** The recovery cannot see a split of which no survivor has heard. Since [a tester showed that](bugs/abandoned-child-takes-slots.md), the fork waits until all but one of the source's nodes in each other region know the split. A recovery from that one node alone, with all nodes of the child down, is refused: it needs two such nodes, or a survivor's zone whose spare nodes all answer.
+The second is weaker evidence, since a spare node may have been down from its assignment on. Without it, every loss of two zones in a cluster of one region would need the flag.
 A region in which every copy was erased after the fork, and whose nodes have not read the routes since, looks empty. A fork that release 0.5.0 has already undone stays undone.
+
+## Fencing a returning child
+
+Refusals leave `--allow-unshared`, after which only the operator keeps the child from returning. This design would end that. It is not built.
+
+1. The source's signed recovery lists its forks. A fork is *void* if a recovery of its source, of the child's first generation or a later one, does not list it.
+2. A child's `lineage.Guard` asks the source's members as well as its own, before its first election after a start, and fences itself for a void fork. An isolated child is then like any old voter, which `--confirm-stopped` covers.
+3. `NewForkView` drops void forks. Today the next recovery takes the child's report, and imposes it on a source that has served those slots since.
+4. A slot map keeps the ids of void splits, which merge as the splits do, and a void split gives no slot.
+
+The first three alone would turn the loss into an outage of the moved slots: the returning nodes' maps merge into all others, and send every request to the fenced child. What stands in the way:
+
+- Step 4 reaches nodes, their cached routes, gateways and Go clients. Those of 0.5.0 never take a slot back, so they would need a restart.
+- A map names a split by its child's number, and the next split reuses that of a forgotten one. Channels use those numbers too, so other shards may have ends with both children.
+- Payments that the child exchanged with third shards before the loss have no source. Its id would have to stay, as a shard without slots that the repair can read.
+- The simulator has one store for each shard, and cannot run this course. A wrong verdict of void would fence a healthy shard, so it must be able to.
 
 ## When the source lets go
 

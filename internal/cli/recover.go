@@ -81,6 +81,6 @@ interrupted, repeat it.`,
 func addRecoveryFlags(command *cobra.Command, request *adminapi.Request) {
 	command.Flags().StringSliceVar(&request.ConfirmStopped, "confirm-stopped", nil,
 		"`nodes`, hosts, zones or regions that you have stopped, and keep stopped until they reach the survivors")
-	command.Flags().BoolVar(&request.AllowUnshared, "allow-unshared", false, "consent to half payments if the two sides of a split cannot keep the same transactions from before it")
+	command.Flags().BoolVar(&request.AllowUnshared, "allow-unshared", false, "consent to shards whose histories may not fit together, as when the two sides of a split cannot keep the same transactions from before it")
 	command.Flags().StringVar((*string)(&request.Rule), "rule", "", "durability `rule` in place of one that the survivors cannot meet")
 }

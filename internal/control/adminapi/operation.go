@@ -88,7 +88,8 @@ type Request struct {
 	AcceptUnshared int `json:"accept_unshared,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
-	// AllowUnshared lets a recovery leave the sides of a split with different transactions from before its fork.
+	// AllowUnshared lets a recovery leave the sides of a split with different transactions from before its fork,
+	// cancel a split that may have forked, or return to a history that other shards have left.
 	AllowUnshared bool `json:"allow_unshared,omitempty"`
 	// ConfirmStopped lists the nodes, hosts, zones and regions that the operator has stopped, and keeps stopped.
 	ConfirmStopped []string `json:"confirm_stopped,omitempty"`

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,9 +66,11 @@ func (c *controller) planRecoveries(ctx context.Context, request adminapi.Reques
 			return err
 		}
 		lines, err := view.DescribeSplitsOf(shard, request)
+		warnings, historyErr := view.CheckAbandonedHistory(shard.ID, *step.Recovery, sources, request)
+		lines = append(lines, warnings...)
 		// Each revision of the plan repeats the warnings.
 		step.Changes, step.SharedFrames.Warnings = append(step.Changes, lines...), slices.Concat(step.SharedFrames.Warnings, lines)
-		return err
+		return cmp.Or(err, historyErr)
 	})
 }
 

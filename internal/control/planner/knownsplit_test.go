@@ -6,25 +6,26 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/knownissuetest"
-	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/split"
 	"example.com/cascade/internal/model/topology"
 )
 
-// The source's only survivor was down from before the split, and all nodes of the child are down now. The store is lost.
-func TestRecoveryNoticesSplitOfWhichNoSurvivorHasHeard(t *testing.T) {
-	const survivorID = "east-relay1"
-	view := newReadySplit(t).withPhase(topology.SplitForking)
-	view.Source = changeHealth(setCondition(view.Source, Down, survivorID), survivorID, func(health *Health) { health.Status.RoutedSplits = nil })
-	if !view.Advance().IsFork {
-		t.Fatal("the split does not fork without that node; make this a regression test")
+// The recovery has canceled a split that had forked, and the source has served the slots since. The child's nodes return.
+func TestReturningChildOfCanceledSplitTakesNoSlots(t *testing.T) {
+	view := newReadySplit(t)
+	fork := split.Fork{Split: view.Child.Layout.Split.Split, Last: view.Source.Health[view.Source.Record.Primary].Status.History.Last()}
+	source := view.Source
+	source.Record.Epoch = source.Record.Epoch.NextGeneration()
+	source.Record.PrimaryEpoch = source.Record.Epoch
+	child := loseStore(view.Child)
+	child.Layout.Split = nil
+	for id := range child.Health {
+		child = changeHealth(child, id, func(health *Health) { health.Status.Ownership = split.NewOwnership(child.ID, 1, []split.Fork{fork}) })
 	}
-	source := setCondition(loseRegions(view.Source, "home", "east", "west"), Stable, survivorID)
-	source.Record = shard.Record{}
-	forks := NewForkView([]Shard{source}, 1).ImposeLostSplits()
-	_, err := forks.DescribeSplitsOf(source, adminapi.Request{ConfirmStopped: []string{"home", "east", "west"}})
-	knownissuetest.ExpectFailure(t, err == nil && len(forks.ListForks()) == 0, "the source takes all slots, with error=%v", err)
+	forks := NewForkView([]Shard{source, child}, 1).ListForks()
+	knownissuetest.ExpectFailure(t, len(forks) == 1, "the next recovery imposes forks=%+v", forks)
 }
 
 func TestSpareWithFullDiskIsWithdrawn(t *testing.T) {

@@ -128,7 +128,7 @@ func KeepEvidence(fenced, before shard.Status) shard.Status {
 // reports it is a preview. marks, which may be nil, are those in the store.
 func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) (RecoveryPlan, error) {
 	shardView, err := shardView.acceptErrantLog(request.To)
-	if err := cmp.Or(err, shardView.checkRestoreTargets(), shardView.checkLogsKnown(), shardView.checkSingleHistory()); err != nil {
+	if err := cmp.Or(err, shardView.checkRestoreTargets(), shardView.checkEmptySource(request), shardView.checkLogsKnown(), shardView.checkSingleHistory()); err != nil {
 		return RecoveryPlan{}, err
 	}
 	shardView.Layout = shardView.cloneCurrentLayout()

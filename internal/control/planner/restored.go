@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -32,16 +33,21 @@ func (s Shard) checkRestoreTargets() error {
 		return fmt.Errorf("nodes=%v have other data than the restored nodes (%s); stop those with the wrong data, and empty their data directories",
 			listIDs(others), strings.Join(positions, ", "))
 	}
-	return s.checkEmptySource()
+	return nil
 }
 
-// checkEmptySource refuses to start a shard empty while a voter is unreachable. After a restore only the voters have data.
-func (s Shard) checkEmptySource() error {
+// checkEmptySource refuses to start a shard empty while a voter is unreachable, since only the voters have data after a restore.
+// Nor does a request for all shards start one empty: the restore may have omitted it.
+func (s Shard) checkEmptySource(request adminapi.Request) error {
 	nodes := s.Layout.ListNodes()
 	unreachable := s.selectNodes(func(node topology.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable })
 	hasSource := slices.ContainsFunc(nodes, func(node topology.NodeSpec) bool { return s.hasUsableLog(node.ID) })
-	if hasSource && len(unreachable) > 0 && !slices.ContainsFunc(nodes, s.hasUsableData) {
+	switch {
+	case !hasSource || slices.ContainsFunc(nodes, s.hasUsableData):
+	case len(unreachable) > 0:
 		return fmt.Errorf("every reachable node is empty, and voters=%v are unreachable; start them, even if their data is lost", listIDs(unreachable))
+	case request.Kind != adminapi.KindForceFailover:
+		return fmt.Errorf("every reachable node is empty; restore the shard on its voters, or start it without data with `cascade force-failover %d --accept-data-loss`", s.ID)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -37,6 +38,20 @@ func TestRecoveryContinuesOnlyFromTheRestoredTarget(t *testing.T) {
 	for expectedName, shardView := range map[string]Shard{"east-reader0": withOldReader, "v1": setCondition(newRestoredShard(), Down, voterIDs...)} {
 		if plan, err := PlanRecovery(request, shardView, nil); err == nil || !strings.Contains(err.Error(), expectedName) {
 			t.Errorf("PlanRecovery() has source=%s, %v; expected a refusal that names %s", plan.Report.Source, err, expectedName)
+		}
+	}
+}
+
+func TestOnlyForcedFailoverStartsShardEmpty(t *testing.T) {
+	omitted := newRestoredShard()
+	for _, id := range voterIDs {
+		omitted = changeHealth(omitted, id, func(health *Health) { health.Status.Status = shard.Status{State: shard.StateStarting} })
+	}
+	for kind, isRefused := range map[adminapi.Kind]bool{adminapi.KindRecoverStore: true, adminapi.KindFailoverRegion: true, adminapi.KindForceFailover: false} {
+		request := confirmedRequest
+		request.Kind = kind
+		if _, err := PlanRecovery(request, omitted, nil); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "cascade force-failover 0") {
+			t.Errorf("kind=%s has error=%v, expected is_refused=%t", kind, err, isRefused)
 		}
 	}
 }

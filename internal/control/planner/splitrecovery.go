@@ -73,7 +73,7 @@ func (v ForkView) LacksSlots(shardID int, request adminapi.Request) bool {
 }
 
 // DescribeSplitsOf lists what a forced failover of source does to its unfinished splits. It refuses if one
-// may have forked and cannot be imposed, unless the request accepts that.
+// may have forked and cannot be imposed, or if the survivors may have missed one, unless the request accepts that.
 func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (lines []string, err error) {
 	const imposition = "warning: the log may have forked, so shard %d gets its slots in any case"
 	for _, child := range v.shards {
@@ -86,14 +86,18 @@ func (v ForkView) DescribeSplitsOf(source Shard, request adminapi.Request) (line
 			lines = append(lines, fmt.Sprintf(imposition, child.ID))
 		}
 	}
+	var refusals []error
 	for _, lost := range v.listLostSplits() {
-		switch {
-		case lost.Source != source.ID:
-		case request.AllowUnshared || request.DryRun:
-			lines = append(lines, "warning: "+v.describeUnknownFork(lost))
-		default:
-			err = cmp.Or(err, errors.New(v.describeUnknownFork(lost)))
+		if lost.Source == source.ID {
+			refusals = append(refusals, errors.New(v.describeUnknownFork(lost)))
 		}
+	}
+	if refusal := source.checkSplitsAreKnown(); refusal != nil {
+		refusals = append(refusals, refusal)
+	}
+	for _, refusal := range refusals {
+		warnings, refusal := warnOrRefuse(request, refusal)
+		lines, err = append(lines, warnings...), cmp.Or(err, refusal)
 	}
 	return lines, err
 }

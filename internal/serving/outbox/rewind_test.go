@@ -103,7 +103,7 @@ func TestRepairReversesEntriesThatSourceHasReplaced(t *testing.T) {
 		}
 		for after := range uint64(sharedCount + keptCount + 3) {
 			page, err := reader.ReadJournal(reconcile.Range{ID: rewoundChannel, IsInbound: true, After: after})
-			if expected := c.readJournal(0, rewoundChannel, after)[0].Previous; err != nil || page[0].Previous != expected {
+			if expected := c.readJournal(0, rewoundChannel, after)[0].Previous; err != nil || len(page) == 0 || page[0].Previous != expected {
 				t.Fatalf("counts=%v: the destination's journal after number=%d has page=%+v and error=%v, expected previous=%+v", counts, after, page, err, expected)
 			}
 		}

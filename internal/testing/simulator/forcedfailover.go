@@ -47,6 +47,9 @@ func (c *controller) startRecovery(request adminapi.Request) {
 		plan, err = members[index].planRecovery(members[index].request, members[index].observeShard(), "")
 		plans = append(plans, plan)
 	}
+	if err == nil {
+		err = c.checkAbandonedHistories(members, plans)
+	}
 	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(c.observeShard()) {
 		return
 	}
@@ -59,6 +62,25 @@ func (c *controller) startRecovery(request adminapi.Request) {
 	for _, m := range members {
 		m.recoverShard(m.operation)
 	}
+}
+
+// checkAbandonedHistories returns the refusal, if any, of the plans of members because of the cluster's other shards.
+func (c *controller) checkAbandonedHistories(members []*groupMember, plans []planner.RecoveryPlan) error {
+	if c.clusterShard == nil || !slices.ContainsFunc(plans, func(plan planner.RecoveryPlan) bool { return plan.Report.LostEpoch != 0 }) {
+		return nil
+	}
+	cluster, sources := c.clusterShard.cluster, planner.RecoverySources{}
+	for index, m := range members {
+		sources[m.clusterShard.shardIndex] = plans[index].Report.Source
+	}
+	view := cluster.observeForks()
+	for index, m := range members {
+		if _, err := view.CheckAbandonedHistory(m.clusterShard.shardIndex, plans[index].Report, sources, m.request); err != nil {
+			cluster.statistics["refused_abandoned_history"]++
+			return err
+		}
+	}
+	return nil
 }
 
 // planRecovery plans from the reports of nodes that may not be fenced yet. storeID is empty in a preview.

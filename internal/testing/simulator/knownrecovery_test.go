@@ -9,7 +9,7 @@ import (
 
 // The test in this file shows a known issue of the README, and is expected to fail.
 
-// Other shards have gone on without the discarded writes, so their channels to this one diverge when those return.
+// The only logs that are left have the discarded writes in their storage, which cannot undo them.
 func TestSecondForcedFailoverRestoresNoDiscardedWrite(t *testing.T) {
 	t.Parallel()
 	runFailingScenario(t, "restored-write", func(s *scenario) {
