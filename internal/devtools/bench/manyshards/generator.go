@@ -144,6 +144,7 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	err, report := churn.Wait(), g.recorder.report
 	g.recorder.finish()
 	report.Generators[0].MaxInFlightCount, report.Disruptions = maxInFlightCount, disruptions
+	report.Generators[0].IsInterrupted = ctx.Err() != nil
 	report.Reparents.Refusals, report.Reparents.Failures = moves.Refusals, moves.Failures
 	for _, count := range moves.CountByRole {
 		report.Reparents.SucceededCount += count

@@ -71,6 +71,8 @@ type GeneratorSummary struct {
 	// SendDelay is the part of the latency before the call of the client.
 	SendDelay        Histogram `json:"send_delay,omitzero"`
 	MaxInFlightCount int       `json:"max_in_flight"`
+	// IsInterrupted says that it has not sent its whole schedule.
+	IsInterrupted bool `json:"interrupted,omitempty"`
 	// CheckedAccountCount accounts have the expected balance, and CheckedRecordCount legs the expected record.
 	CheckedAccountCount int     `json:"checked_accounts"`
 	CheckedRecordCount  int     `json:"checked_records"`

@@ -115,6 +115,14 @@ func TestDisruptionsExplainOneChangeOfPrimaryEach(t *testing.T) {
 	assertText(t, r.report, "changes of primary: 6, of which 3 unplanned [shard 1 at 1.0 s, shard 1 at 6.0 s, shard 0 at 9.0 s]")
 }
 
+func TestReportWarnsOfSlowAndInterruptedGenerators(t *testing.T) {
+	report := newReport(newTestPlan(), testStart)
+	report.Generators = []GeneratorSummary{{Index: 0, IsInterrupted: true}, {Index: 1}}
+	report.Generators[0].SendDelay.record(time.Millisecond)
+	report.Generators[1].SendDelay.record(time.Second)
+	assertText(t, report, "generators [0] were interrupted", "generators [1] sent over 1%")
+}
+
 func TestMergeAndVerifyCheckRefuseWhatIsIncomplete(t *testing.T) {
 	newChecked := func(seed uint64, summary GeneratorSummary) *Report {
 		report := newReport(Plan{Seed: seed, GeneratorCount: 2, AccountCount: 10}, testStart)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 const tallyHeader = "OFFERED\tFAILED\tP50 MS\tP99 MS\tLATE %"
@@ -56,6 +58,7 @@ func (r *Report) printSummary(printf printer) {
 		len(r.Generators), r.Plan.GeneratorCount, float64(total.OfferedCount)/seconds, seconds,
 		computePercent(total.OfferedCount-total.FailedCount, total.OfferedCount), total.FailedCount, total.Latency.GetPercentileMs(50),
 		total.Latency.GetPercentileMs(99), computePercent(total.LateCount, total.OfferedCount), r.computeThroughput(0, r.Plan.Duration))
+	r.printWarnings(printf)
 	for _, cause := range slices.Sorted(maps.Keys(r.FailedCounts)) {
 		printf("failed as %s: %d, such as %.200q", cause, r.FailedCounts[cause], r.FailureExamples[cause])
 	}
@@ -63,6 +66,25 @@ func (r *Report) printSummary(printf printer) {
 		printf("%s", r.summarizeOverload())
 	}
 	r.printChurn(printf)
+}
+
+// printWarnings names the generators because of which the figures are not the cluster's.
+func (r *Report) printWarnings(printf printer) {
+	var interrupted, delayed []int
+	for _, generator := range r.Generators {
+		if generator.IsInterrupted {
+			interrupted = append(interrupted, generator.Index)
+		}
+		if generator.SendDelay.GetPercentileMs(99) > load.ToMilliseconds(load.LateThreshold) {
+			delayed = append(delayed, generator.Index)
+		}
+	}
+	if len(interrupted) > 0 {
+		printf("warning: generators %v were interrupted, so the rates are too low", interrupted)
+	}
+	if len(delayed) > 0 {
+		printf("warning: generators %v sent over 1%% of their payments more than %s after their scheduled time", delayed, load.LateThreshold)
+	}
 }
 
 func formatList(descriptions []string) string {
