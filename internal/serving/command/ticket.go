@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/cascade/internal/base/tracepoint"
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
@@ -100,6 +101,9 @@ func (t *Ticket) HasDestination(matches func(shard int) bool) bool {
 
 // WriteReply appends the reply for the ticket's present state.
 func (t *Ticket) WriteReply(reply *resp.Writer) {
+	if t.IsDecided && !t.isDuplicate {
+		tracepoint.RecordNow(tracepoint.Decided, t.token.Sequence-1, t.token.Sequence)
+	}
 	status := "ok"
 	if t.isDuplicate {
 		status = "duplicate"
