@@ -158,6 +158,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Measurements
 
+- [The load generator of the many-shard run](many-shard-generator.md)
 - [The baseline](baseline.md)
 - [Comparing with PostgreSQL, MySQL, Valkey and etcd](peer-comparison.md)
 - [Comparing with TigerBeetle](tigerbeetle.md)
