@@ -50,6 +50,8 @@ type Call struct {
 	// channelResult is set for the calls of channels. One that mayWriteAnyKey does not list its keys.
 	channelResult  *ChannelResult
 	mayWriteAnyKey bool
+	// readsUnlistedKeys is the result of ReadsUnlistedKeys.
+	readsUnlistedKeys bool
 }
 
 // Name returns the name of the innermost command, in lower case.
@@ -57,6 +59,9 @@ func (c *Call) Name() string { return c.spec.Name }
 
 // Keys returns the keys that the call may read or write, possibly with repetitions.
 func (c *Call) Keys() [][]byte { return c.keys }
+
+// ReadsUnlistedKeys reports whether the call may use keys that Keys omits, but reads each of those before it writes it. Such a call is alone in its group.
+func (c *Call) ReadsUnlistedKeys() bool { return c.readsUnlistedKeys }
 
 // Slot returns the hash slot that all the call's keys but a to_key share, or NoSlot.
 func (c *Call) Slot() int { return c.slot }

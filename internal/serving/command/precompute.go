@@ -119,10 +119,13 @@ func findLinked(commands, unvisited []*Call) map[*Call]bool {
 func (p *Precomputation) ConflictsWith(other *Call) bool {
 	// The keys that a client's call does not name, such as the payer of a CAPTURE, are in its slot.
 	mayShareKeys := other.mayWriteAnyKey && (other.slot == NoSlot || other.slot == p.slot)
-	return p.isWrite && (other.IsKeyScan() || mayShareKeys || slices.ContainsFunc(other.keys, func(key []byte) bool {
-		_, found := p.keys[string(key)]
-		return found
-	}))
+	return p.isWrite && (other.IsKeyScan() || mayShareKeys || slices.ContainsFunc(other.keys, p.LocksKey))
+}
+
+// LocksKey reports whether a call that uses key conflicts with the precomputation.
+func (p *Precomputation) LocksKey(key []byte) bool {
+	_, found := p.keys[string(key)]
+	return found && p.isWrite
 }
 
 // Run precomputes the call on transaction, whose own writes the caller discards.

@@ -12,7 +12,7 @@ import (
 // rejections and legs, each of which may read the disk, as far as its budget allows (stepbudget.go).
 const (
 	maxSettledChunkCount = 1024
-	maxSettledStepCount  = 512
+	maxSettledStepCount  = 1024
 	// A step costs stepCost, and one for a moved entry 1, because it reads only the payment's record.
 	stepCost = 16
 )
@@ -37,7 +37,7 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 		result.Heads, result.CededSlots = append(result.Heads, head.Outbound), e.primary.getSplits().cededSlots
 		return err
 	})
-	call.mayWriteAnyKey = hasLegs || len(receipt.Rejected) > 0
+	call.readsUnlistedKeys = true
 	return call
 }
 

@@ -61,7 +61,9 @@ func (p *pipeline) executeQueue(queue *groupQueue, maxCost int) (hasMore bool) {
 			if group.hasPayment {
 				p.deferred.lastPaymentAt = p.now
 			}
-			p.executeGroup(group)
+			if !p.executeGroup(group) {
+				p.deferred.addLast(group)
+			}
 		}
 	}
 	return false
@@ -73,7 +75,7 @@ func (p *pipeline) hasCapacity(maxOverlaySize int) bool {
 }
 
 // executeGroup adds group to the open batch. It returns false, and has no effect,
-// if the one request of a group that mayBeLarge must first be precomputed.
+// if the one request of a group that mayBeLarge must first be precomputed, or if its one call has met a locked key.
 func (p *pipeline) executeGroup(group *Group) bool {
 	if len(p.open.groups) == 0 {
 		p.open.first = p.last + 1
@@ -128,7 +130,7 @@ func (p *pipeline) sealWithin(group *Group, executedCount int) bool {
 	return true
 }
 
-// executeRequest gives request its outcome, or returns false if it must be precomputed.
+// executeRequest gives request its outcome, or returns false if it must be precomputed, or wait for a locked key.
 func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	if request.isUncertain {
 		group.addFailure(Failure{Call: request.call, Outcome: Uncertain})
@@ -166,6 +168,9 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	}
 	group.Replies.Buffer = group.Replies.Buffer[:replyStart]
 	switch {
+	case errors.Is(err, errKeyLocked):
+		group.checkedGeneration, group.hasConflict = p.background.generation, true
+		return false
 	case errors.Is(err, errNeedsPrecomputation), errors.Is(err, command.ErrStalePrecomputation):
 		return false
 	case errors.Is(err, command.ErrFenced):
@@ -199,7 +204,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	}
 	p.transaction.begin(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay, group, request)
 	p.transaction.stateEnd = p.controlFrames.trim(p.last)
-	if err := p.interpreter.Execute(request.call, precomputation, p.transaction, &group.Replies); err != nil {
+	if err := p.executeBesideLocks(request.call, precomputation, group); err != nil {
 		return err
 	}
 	hasWrites := len(p.transaction.Pending()) > 0 || precomputation.HasUsedWrites()
@@ -215,6 +220,20 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 		p.interpreter.Discard()
 	} else if hasWrites {
 		p.commitTransaction(precomputation)
+	}
+	return err
+}
+
+// executeBesideLocks is Interpreter.Execute. It returns errKeyLocked, and has no effect, if call reads a key that the background request has locked.
+func (p *pipeline) executeBesideLocks(call *command.Call, precomputation *command.Precomputation, group *Group) error {
+	if p.background.isActive() && call.ReadsUnlistedKeys() {
+		p.transaction.locks = p.background.precomputation
+	}
+	err := p.interpreter.Execute(call, precomputation, p.transaction, &group.Replies)
+	if p.transaction.locks = nil; p.transaction.hasReadLockedKey {
+		p.transaction.hasReadLockedKey = false
+		p.interpreter.Discard()
+		return errKeyLocked
 	}
 	return err
 }

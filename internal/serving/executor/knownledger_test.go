@@ -3,13 +3,10 @@ package executor
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/cascade/internal/base/knownissuetest"
-	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/serving/command"
 )
 
 // The tests in this file show known issues, and are expected to fail.
@@ -28,21 +25,18 @@ func TestHoldEndsOnTimeBeforeFormatVersion6(t *testing.T) {
 	knownissuetest.ExpectFailure(t, status == "held", "status=%q 10 s after a hold of 1 s, expected expired", status)
 }
 
-func TestRefundPassesLargeWriteOfOtherSlot(t *testing.T) {
-	var status string
-	runWithChannels(t, func(f *channelFixture) {
-		f.execute("TRANSFER {b}p {b}a {c}unknown 30")
-		f.newClient().submit("SET {f}large " + strings.Repeat("x", minStagedSize))
+// Only the hold names the payer.
+func TestCapturePassesLargeWriteOfItsSlot(t *testing.T) {
+	var replies []string
+	runWithAccount(t, shard.MaxFormatVersion, func(f *holdFixture) {
+		f.expectPrefix("ACCOUNT.OPEN {a}shop CURRENCY EUR", "[ok")
+		f.expectPrefix("HOLD {a}h {a}x 1 TIMEOUT 100000", "[ok")
+		f.newClient().submit("SET {a}large " + strings.Repeat("x", minStagedSize))
 		f.commitParts(1)
-		rejection := channel.Rejection{Number: 1, Reason: 3}
-		receipt := channel.Receipt{Applied: f.entries[0].Position, Rejected: channel.Rejections{rejection}, RejectionHash: rejection.ExtendHash(0)}
-		receipt.Header = channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: 2}
-		f.executor.SubmitCall(NewOwnStream(), command.NewSettlementCall(receipt, false), func(error) {})
-		synctest.Wait()
-		status = f.execute("HGET {b}p status")[0]
-		if f.finishStaging(); f.execute("HGET {b}p status")[0] != "noaccount" {
-			f.t.Error("the payment is not refunded after the large write")
+		replies = f.execute("CAPTURE {a}c {a}h {a}shop 1")
+		if f.finishStaging(); f.execute("GET {a}shop")[0] != "1" {
+			f.t.Error("the hold is not captured after the large write")
 		}
 	})
-	knownissuetest.ExpectFailure(t, status == "pending", "status=%q beside the large write, expected noaccount", status)
+	knownissuetest.ExpectFailure(t, len(replies) == 0, "the capture has no reply beside the large write")
 }

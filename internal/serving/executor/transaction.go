@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
 )
 
 // A request that exceeds one of these on the executor's goroutine is undone and precomputed.
@@ -25,6 +26,7 @@ const maxExecutionTime = time.Second
 
 var (
 	errNeedsPrecomputation = errors.New("request is too large for the executor's goroutine")
+	errKeyLocked           = errors.New("a large write has locked a key that the call does not list")
 	errExecutionTooLong    = limitError{fmt.Errorf("its commands delay other clients for more than %v", maxExecutionTime)}
 )
 
@@ -47,6 +49,9 @@ type transaction struct {
 	elementCount int
 	// deadline is zero for a request that cannot be large.
 	deadline time.Time
+	// locks is the background request while a call that ReadsUnlistedKeys runs beside it, and otherwise nil. hasReadLockedKey voids that run.
+	locks            *command.Precomputation
+	hasReadLockedKey bool
 
 	// ownWrites indexes the first indexedSize bytes of the open transaction. It
 	// is filled only if a command reads after it has written.
@@ -105,6 +110,15 @@ func (t *transaction) beginWithoutRequest(id gtid.GTID, overlay *overlay) {
 // beginOnSnapshot starts a transaction that reads only snapshot, and is never committed.
 func (t *transaction) beginOnSnapshot(snapshot storage.Reader) {
 	t.base.Reader, t.layers = snapshot, []*layer{t.ownWrites}
+}
+
+// Get implements command.Reader.
+func (t *transaction) Get(key, buffer []byte) ([]byte, bool, error) {
+	if t.locks != nil && t.locks.LocksKey(key) {
+		t.hasReadLockedKey = true
+		return buffer, false, errKeyLocked
+	}
+	return t.guardedReader.Get(key, buffer)
 }
 
 // GetElement implements command.Reader.
