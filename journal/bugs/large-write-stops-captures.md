@@ -5,7 +5,7 @@
 **Causes.** These commands do not name their payer, so they conflicted with every precomputed write. And only collections counted towards a request's limit of visited elements.
 
 **Fix.** The payer is in the hold's slot, so they wait only for a large write of that slot or of their `to_key`. `SCAN`, `CASCADE.EXPORT` and `STATEMENT` count their work, and refuse to start once a transaction has exceeded the limit.
-Settlements with refunds or legs still wait for any large write.
+Settlements got [their own fix](payments-wait-behind-refund.md).
 
 **Tests.** `TestCaptureAndReleasePassLargeWriteOfOtherSlot` and `TestTransactionLimitsItsScansAndStatements`, each with a mutant.
 
