@@ -44,6 +44,7 @@ const (
 	prefixLedgerClock byte = 0x30
 	prefixHoldBucket  byte = 0x31
 	prefixBusyAccount byte = 0x32
+	prefixImportBlock byte = 0x33
 
 	prefixCleanup byte = 0x40
 )

@@ -254,8 +254,10 @@ func (e *execution) resolveCapture(call *Call) error {
 func (e *execution) checkCapture(call *Call) (payer balance, status paymentStatus, err error) {
 	source := &e.capturedHold
 	switch *source, err = e.readHold(call.operands[holdKeyIndex]); {
-	case err != nil || source.status == paymentNoHold:
+	case err != nil:
 		return payer, paymentNoHold, err
+	case source.status == paymentNoHold: // The old system may have paid it.
+		return payer, paymentNoHold, e.checkSlotIsImported(call.slot)
 	case source.status != paymentHeld:
 		return payer, paymentHoldEnded, nil
 	case call.transfer.amount > source.terms.amount:

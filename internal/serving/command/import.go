@@ -45,15 +45,16 @@ var ErrImporting = errors.New(`"cascade import" has not finished the history of 
 // commands is blocked, since the failure may come from a payment that the balance includes and that has no record yet.
 func (e *execution) checkPayersAreImported(commands []*Call) error {
 	for _, command := range commands {
-		if !command.HasPayment() || len(command.transfer.from) == 0 {
-			continue
+		var err error
+		switch {
+		case !command.HasPayment():
+		case len(command.transfer.from) > 0:
+			err = e.checkAccountIsImported(command.transfer.from)
+		case command.spec == captureSpec:
+			err = e.checkSlotIsImported(command.slot)
 		}
-		payer, _, err := e.getBalance(command.transfer.from, &e.payer, paymentUnknownFrom)
 		if err != nil {
 			return err
-		}
-		if payer.account != nil && payer.account.flags&flagBlocksDebits != 0 {
-			return ErrImporting
 		}
 	}
 	return nil
@@ -162,11 +163,15 @@ func runImport(e *execution, call *Call) error {
 	}
 	switch {
 	case request.block == blockAgain, request.block == blockFirst && oldFlags&flagImported == 0:
-		target.flags |= flagBlocksDebits | flagBlocksCredits
+		if target.flags |= flagBlocksDebits | flagBlocksCredits; oldFlags&flagBlocksDebits == 0 {
+			e.putElement(newImportBlockKey(key), nil)
+		}
 	case request.block == unblockCredits:
 		target.flags &^= flagBlocksCredits
 	case request.block == unblockAll:
 		target.flags &^= flagBlocksDebits | flagBlocksCredits
+		e.hasWritten = true
+		e.transaction.DeleteElement(newImportBlockKey(key))
 	}
 	if target.flags != oldFlags {
 		e.putAccount(key, target)
