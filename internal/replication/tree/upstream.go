@@ -48,7 +48,7 @@ func NewUpstream(options Options) *Upstream { return &Upstream{options: options}
 func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot bool) {
 	if view.Planned != u.planned {
 		u.planned, u.plannedError, u.retry, u.search.isNext = view.Planned, "", pacing.Pacer{}, false
-		u.closeStreams(u.isCandidateStream)
+		u.closeStreams(u.dependsOnPlan)
 		if u.planned.Mode == ModeTail {
 			u.search.startedAt = now // A request to a silent node would delay the next one to the new leader.
 		}
@@ -107,7 +107,13 @@ func (u *Upstream) RetryNow() { u.retry = pacing.Pacer{} }
 // ReturnToPlan makes the planned parent the next one to try, at once.
 func (u *Upstream) ReturnToPlan() {
 	u.retry, u.search.isNext = pacing.Pacer{}, false
-	u.closeStreams(func(s *stream) bool { return u.isCandidateStream(s) && s.Source != u.planned })
+	u.closeStreams(func(s *stream) bool { return u.dependsOnPlan(s) && s.Source != u.planned })
+}
+
+// dependsOnPlan reports whether a change of the plan or the leader cancels s. A request for a purged
+// frame continues, since the search would take its parent for one that lacks the frame (T6).
+func (u *Upstream) dependsOnPlan(s *stream) bool {
+	return u.isCandidateStream(s) && (len(u.search.purged) == 0 || s.Source != Source{Parent: s.Parent})
 }
 
 // expireCandidateStream ends a candidate stream that is not needed or does not deliver. Beside a
@@ -190,6 +196,8 @@ func (u *Upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 	if reason == RefusalPurged && !slices.Contains(u.search.purged, s.Parent) {
 		if u.search.purged = append(u.search.purged, s.Parent); len(u.search.purged) == 1 {
 			u.search.purgedAt = now
+			// A node that was silent before this answer may have been behind a partition that has just ended.
+			u.search.tried = slices.DeleteFunc(u.search.tried, func(id string) bool { return id != s.Parent && !slices.Contains(u.search.stalled, id) })
 			for _, id := range u.search.stalled { // This pass does not ask them again.
 				u.search.awaitNode(id, now+regionSnapshotWait)
 			}
