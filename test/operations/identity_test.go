@@ -8,9 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/nodeapi"
@@ -71,6 +73,22 @@ func TestNodeOfAnotherClusterIsNotAdvertised(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(h.ctx, 20*time.Second)
 	defer cancel()
+	// The status repeats the last error of an unreachable node until a poll has ended. The routes
+	// are read afterwards, since before that poll the kill alone makes the reader unavailable.
+	for reason := "belongs to cluster_id=" + other.Config.ID; ; {
+		var status adminapi.Status
+		h.runJSON("status 0", &status)
+		node, _ := status.Shards[0].FindNode(readerID)
+		if node.State != adminapi.StateUnreachable {
+			t.Fatalf("node=%s has state=%s, expected %s", readerID, node.State, adminapi.StateUnreachable)
+		}
+		if strings.Contains(node.Detail, reason) {
+			break
+		}
+		if !wakeup.Sleep(ctx, 50*time.Millisecond) {
+			t.Fatalf("node=%s has detail=%q, expected %q", readerID, node.Detail, reason)
+		}
+	}
 	storetest.Connect(t, h.Config, nil).WatchRoutes(ctx, nil, func(routes *topology.Routes) {
 		if slices.Contains(routes.Shards[0].Unavailable, readerID) {
 			cancel()
