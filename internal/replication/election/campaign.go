@@ -88,6 +88,19 @@ func (c *Campaign) ChooseLog(now time.Duration, candidate durability.Member, isV
 	return best, VerdictWon
 }
 
+// ChoosePrefix returns a log that wins without the vote of source, if that is a prefix of source's under the same configuration,
+// and no log concerned is unverified. Any log between the two is then one that candidate might have had when it voted (F5).
+func (c *Campaign) ChoosePrefix(candidate, source string) (Ballot, bool) {
+	votes := c.Comparison.ListTrusted(c.Votes).Filter(func(vote Ballot) bool { return !vote.IsRestarted })
+	_, hasOwnVote := votes.Find(candidate)
+	longest, hasSourceVote := votes.Find(source)
+	votes.Remove(source)
+	prefix, isWon := votes.FindWinningLog()
+	last := prefix.Log.History.Last()
+	return prefix, hasOwnVote && hasSourceVote && isWon && prefix.Log.Configuration == longest.Log.Configuration &&
+		last.Epoch == longest.Log.History.Last().Epoch && longest.Log.History.Contains(last)
+}
+
 // ListVoters returns known and the nodes that the votes' logs name, each once.
 func (c *Campaign) ListVoters(known []string) []string {
 	ids := slices.Clone(known)

@@ -58,7 +58,7 @@ func (r *Replica) advanceCampaign() {
 		}
 		r.copyFrames(c.Frames[chosen.Member.ID])
 	}
-	if r.advanceCopy() {
+	if r.shortenCopy(c); r.logTasks.copy != nil && r.advanceCopy() {
 		r.becomePrimary()
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/tree"
 )
 
@@ -32,6 +33,24 @@ func (r *Replica) copyFrames(frames []frame.Frame) {
 		if err == nil && r.logTasks.truncation == nil && f.Previous() == r.log.Last() && r.logTasks.copy.chosen.History.MayContain(f.Position().GTID) {
 			r.appendFrame(f)
 		}
+	}
+}
+
+// shortenCopy stops waiting for the old primary's frames once the other votes win without
+// them. They cannot have been committed, and its links may be the reason for the election.
+func (r *Replica) shortenCopy(c *election.Campaign) {
+	current, last := r.logTasks.copy, r.log.Last()
+	if current.source != r.leader.id || r.logTasks.truncation != nil || last == current.chosen.Position() || !current.chosen.History.Contains(last.GTID) {
+		return
+	}
+	prefix, found := c.ChoosePrefix(r.options.ID, current.source)
+	if !found || !r.mayLeadWith(prefix.Log) {
+		return
+	}
+	if last.Sequence > prefix.Log.Position().Sequence {
+		r.logTasks.copy = &logCopy{r.options.ID, r.log.Checkpoint()}
+	} else if r.startCopy(prefix.Member.ID, prefix.Log); r.logTasks.copy != nil {
+		r.copyFrames(c.Frames[prefix.Member.ID])
 	}
 }
 

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 // A capped or lossy link passes heartbeats and pings, but too few frames.
@@ -17,6 +19,41 @@ func TestPrimaryWhoseFramesStallMakesNoWriteLate(t *testing.T) {
 		}
 		s.expectWriteWithin(40 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
+}
+
+// The primary's links stop passing frames. If its vote is among the first that win, the candidate
+// begins to copy its uncommitted frames, without which the votes that follow win.
+func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
+	t.Parallel()
+	newScript := func(lateVoterCount int) func(*scenario) {
+		return func(s *scenario) {
+			s.preferHostOf(s.others[3])
+			s.runFor(2 * time.Second)
+			hasWon := false
+			s.network.interceptMessage = func(from, _ *node, message protocol.Message) (isDropped bool) {
+				if message.Vote != nil && from == s.primary {
+					message.Vote.Frames = nil // At full load they exceed the size of a vote.
+					return lateVoterCount == 0
+				}
+				return message.Vote != nil && !hasWon && slices.Contains(s.others[:lateVoterCount], from)
+			}
+			stallFrames := func() {
+				for _, c := range s.primary.process.downstreams {
+					c.shipper.Cursor = stalledCursor{}
+				}
+			}
+			s.interruptAtEvent(shard.EventRevoked, stallFrames, func(*node) {
+				hasWon = true
+				s.separate(s.primary, s.others...)
+			})
+			s.expectNoEvent(shard.EventAbandoned, func() {
+				s.expectWriteWithin(25 * time.Millisecond)
+				s.runFor(time.Second)
+			})
+		}
+	}
+	runScenario(t, newScript(0), useOnlyVoters, useSteadyLoad)
+	runScenario(t, newScript(2), useOnlyVoters, useSteadyLoad)
 }
 
 func TestOneSlowSyncOfAllFollowersDeposesNoPrimary(t *testing.T) {

@@ -2,14 +2,12 @@ package simulator
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
 )
 
 // The tests in this file show known issues of the README, and are expected to fail.
@@ -43,38 +41,6 @@ func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
 		}
 	}
 	runScenario(t, newScript(1), useOnlyVoters, useSteadyLoad)
-	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
-}
-
-// The primary's links stop passing frames. If its vote is among the first that win, the candidate
-// waits for its uncommitted frames, although the votes that follow would win without them.
-func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
-	t.Parallel()
-	newScript := func(lateVoterCount int) func(*scenario) {
-		return func(s *scenario) {
-			s.preferHostOf(s.others[3])
-			s.runFor(2 * time.Second)
-			hasWon := false
-			s.network.interceptMessage = func(from, _ *node, message protocol.Message) (isDropped bool) {
-				if message.Vote != nil && from == s.primary {
-					message.Vote.Frames = nil // At full load they exceed the size of a vote.
-					return lateVoterCount == 0
-				}
-				return message.Vote != nil && !hasWon && slices.Contains(s.others[:lateVoterCount], from)
-			}
-			stallFrames := func() {
-				for _, c := range s.primary.process.downstreams {
-					c.shipper.Cursor = stalledCursor{}
-				}
-			}
-			s.interruptAtEvent(shard.EventRevoked, stallFrames, func(*node) {
-				hasWon = true
-				s.separate(s.primary, s.others...)
-			})
-			s.expectNoEvent(shard.EventAbandoned, func() { s.runFor(time.Second) })
-		}
-	}
-	runScenario(t, newScript(0), useOnlyVoters, useSteadyLoad)
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
 }
 
