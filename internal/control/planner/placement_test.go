@@ -204,6 +204,27 @@ func TestRebalancerWaitsForReturnedVoter(t *testing.T) {
 	}
 }
 
+func TestRebalancerMovesNoPrimaryToStarvedHost(t *testing.T) {
+	fleet := newUnbalancedFleet()
+	setStolenPercent := func(percent int, ids ...string) {
+		for _, s := range fleet.shards {
+			for _, id := range ids {
+				health := s.Health[id]
+				health.Status.StolenPercent = percent
+				s.Health[id] = health
+			}
+		}
+	}
+	setStolenPercent(100, "v2", "v3", "v4", "v5")
+	if moveCount := fleet.runFor(2*time.Minute, ""); moveCount != 0 {
+		t.Errorf("move_count=%d, expected no move to a starved host", moveCount)
+	}
+	setStolenPercent(100, "v1")
+	if moveCount := fleet.runFor(time.Second, ""); moveCount != 1 {
+		t.Errorf("move_count=%d, expected a move between equally starved hosts", moveCount)
+	}
+}
+
 func TestRebalancerLeavesPausedAndReservedShards(t *testing.T) {
 	fleet := newUnbalancedFleet()
 	fleet.isReserved = func(s Shard) bool { return s.ID < 5 }

@@ -2,9 +2,11 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/election"
 )
 
 // maxHoldDoublings bounds the time for which a host that keeps losing its primaries gets none, to 64 times the delay.
@@ -57,7 +59,8 @@ func (r *Rebalancer) ChooseMove(shards []Shard, isReserved func(Shard) bool, now
 		}
 		best := load.choosePrimary(s, primary, func(voter topology.NodeSpec) bool {
 			host := r.hosts[voter.Host]
-			return now.Sub(r.unusableAt[voter.ID]) >= r.delay && s.isInAckSet(voter.ID) && now.Sub(host.faultAt) >= r.delay<<host.doublings
+			return now.Sub(r.unusableAt[voter.ID]) >= r.delay && s.isInAckSet(voter.ID) && now.Sub(host.faultAt) >= r.delay<<host.doublings &&
+				!s.hasStarvedHost(voter)
 		})
 		if cost := load.getCost(primary); best != primary && cost > highestCost {
 			reason := fmt.Sprintf("host=%s or its zone had fewer primaries than host=%s or its zone", best.Host, primary.Host)
@@ -68,6 +71,14 @@ func (r *Rebalancer) ChooseMove(shards []Shard, isReserved func(Shard) bool, now
 		r.hosts[move.Successor.Host].filledAt = now
 	}
 	return move, found
+}
+
+// hasStarvedHost reports whether voter would be a slow primary, and soon hand over to a better host by itself.
+func (s Shard) hasStarvedHost(voter topology.NodeSpec) bool {
+	return slices.ContainsFunc(s.Layout.ListNodes(), func(other topology.NodeSpec) bool {
+		return other.Promotable && other.Region == voter.Region && s.isUsable(other.ID) &&
+			election.IsStarvedBeside(s.Health[voter.ID].Status.StolenPercent, s.Health[other.ID].Status.StolenPercent)
+	})
 }
 
 func (r *Rebalancer) recordFaults(s Shard, now time.Time) {

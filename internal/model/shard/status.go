@@ -52,6 +52,8 @@ type Status struct {
 	Inherited []string `json:"inherited,omitempty"`
 	// ElectionTimeout is the silence after which a voter now replaces the primary (F7).
 	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`
+	// StolenPercent is how long a voter's host has lately withheld its processors, in percent of the time that they ran (F8).
+	StolenPercent int `json:"stolen_percent,omitempty"`
 	// MaxRegionLag is the setting that the node enforces as the primary, or 0. RegionWait says why that withholds its replies (R1).
 	MaxRegionLag time.Duration `json:"max_region_lag_ns,omitempty"`
 	RegionWait   string        `json:"region_wait,omitempty"`

@@ -12,9 +12,9 @@ const (
 	// MaxWaitPercent is the Service.WaitPercent from which ContendedTimeout applies in full.
 	MaxWaitPercent = 200
 	// Up to overloadedWaitPercent, threads that run briefly still get a processor within a millisecond.
-	// From there the duration of an election rises to FailureTimeout, at SaturatedWaitPercent.
 	overloadedWaitPercent = 800
-	SaturatedWaitPercent  = 1300
+	// SaturatedWaitPercent is the one at which the duration of an election has risen from there to FailureTimeout.
+	SaturatedWaitPercent = 1300
 	// costPerStolenPercent is for the two round trips that an election adds to a commit.
 	costPerStolenPercent = 2 * delayPerStolenPercent
 	// Each active channel adds costPerChannel, up to maxChannelCost: both of its ends must find, confirm and refill it.

@@ -19,7 +19,8 @@ const (
 	minStarvedTenure = 3 * time.Second
 )
 
-func isStarvedBeside(stolenPercent, otherPercent int) bool {
+// IsStarvedBeside reports whether a primary with stolenPercent would hand over to a voter with otherPercent.
+func IsStarvedBeside(stolenPercent, otherPercent int) bool {
 	return stolenPercent >= 2*otherPercent+stolenPercentMargin
 }
 
@@ -38,7 +39,7 @@ func (m *starvationMonitor) isDue() bool {
 }
 
 func hasBetterHost(f Follower, stolenPercent int) bool {
-	return f.IsReachable && f.Synced > 0 && isStarvedBeside(stolenPercent, f.Condition.StolenPercent)
+	return f.IsReachable && f.Synced > 0 && IsStarvedBeside(stolenPercent, f.Condition.StolenPercent)
 }
 
 // chooseVoterOnBetterHost returns the best healthy voter of this region beside which this busy primary has been starved, or "".

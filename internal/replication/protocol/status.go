@@ -71,6 +71,7 @@ func (r *Replica) GetStatus() shard.Status {
 		status.Ownership = shard.ParseOwnership(r.log.Checkpoint())
 	} else if r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.elector.GetTimeout(r.getElectionView())
+		status.StolenPercent = r.elector.GetCondition().StolenPercent
 	}
 	if incarnation.MayLackAcknowledgedFrames(r.state) {
 		// A recovery would take this log for all that those incarnations have acknowledged (D7, D13).
