@@ -7,20 +7,36 @@ import (
 	"example.com/cascade/internal/model/channel"
 )
 
-func TestChannelIsActiveForOneToTwoWindows(t *testing.T) {
-	var meter channelMeter
-	start := time.Unix(1000, 0)
-	expectCount := func(elapsed time.Duration, expected int) {
-		t.Helper()
-		if count := meter.countActive(start.Add(elapsed)); count != expected {
-			t.Fatalf("count=%d after elapsed=%s, expected %d", count, elapsed, expected)
-		}
+func expectChannels(t *testing.T, meter *channelMeter, elapsed time.Duration, expectedCount int, expectsBacklog bool) {
+	t.Helper()
+	if count, hasBacklog := meter.poll(time.Unix(1000, 0).Add(elapsed)); count != expectedCount || hasBacklog != expectsBacklog {
+		t.Fatalf("count=%d has_backlog=%t after elapsed=%s, expected %d and %t", count, hasBacklog, elapsed, expectedCount, expectsBacklog)
 	}
-	expectCount(0, 0)
+}
+
+func TestPaymentInEitherDirectionKeepsChannelActive(t *testing.T) {
+	var meter channelMeter
+	expectChannels(t, &meter, 0, 0, false)
 	meter.recordEntries([]channel.Queued{{Destination: 1}, {Destination: 5}, {Destination: 1}})
-	expectCount(channelWindow, 2)
-	meter.recordEntries([]channel.Queued{{Destination: 5}})
-	expectCount(2*channelWindow-1, 2)
-	expectCount(2*channelWindow, 1)
-	expectCount(3*channelWindow, 0)
+	meter.recordDelivery(2, 1)
+	meter.recordDelivery(5, 1)
+	meter.recordDelivery(3, 0)
+	expectChannels(t, &meter, channelWindow/2, 3, false)
+	meter.recordDelivery(5, 1)
+	expectChannels(t, &meter, channelWindow, 1, false)
+	expectChannels(t, &meter, 2*channelWindow, 0, false)
+}
+
+func TestOnlyLastingSeriesOfFullDeliveriesIsBacklog(t *testing.T) {
+	var meter channelMeter
+	expectChannels(t, &meter, 0, 0, false)
+	for index, step := range []struct {
+		entryCount     int
+		expectsBacklog bool
+	}{
+		{channel.MaxDeliveryCount, false}, {1, false}, {channel.MaxDeliveryCount, false}, {channel.MaxDeliveryCount, true}, {1, false},
+	} {
+		meter.recordDelivery(1, step.entryCount)
+		expectChannels(t, &meter, time.Duration(index+1)*minBacklogDuration, 1, step.expectsBacklog)
+	}
 }

@@ -163,7 +163,7 @@ func (h *Host) newRuntime(ctx context.Context, d disk) *ReplicaRuntime {
 	})
 	r.channels = delivery.New(r.ctx, delivery.Options{
 		ClusterID: h.Cluster.ID, Shard: h.spec.Shard, Executor: r.executor, Clock: h.shardClock, GetRoutes: h.routes.Load, Dial: h.Network.Dial, Logger: h.Logger,
-		LoadMeter: &h.loadMeter, MemoryBudget: getOutboxSize(d.memoryBudget),
+		LoadMeter: &h.loadMeter, MemoryBudget: getOutboxSize(d.memoryBudget), OnDelivery: r.channelMeter.recordDelivery,
 	})
 	r.server = server.New(server.Options{
 		NodeID: h.NodeID, Shard: h.spec.Shard, Executor: r.executor, Engine: d.engine, Log: d.log, Routes: h.routes.Load, Voters: &h.voters,

@@ -15,12 +15,13 @@ import (
 func (r *ReplicaRuntime) getService() election.Service {
 	var processorTime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processorTime) // It fails only for an unknown clock.
+	channelCount, hasChannelBacklog := r.channelMeter.poll(time.Now())
 	return election.Service{
 		ReadLatency:   r.engine.GetReadLatency(),
 		ProcessorTime: time.Duration(processorTime.Nano()),
 		IsCold:        !r.engine.IsWarm(),
-		HasBulkLoad:   r.server.PollBulkLoad(),
-		ChannelCount:  r.channelMeter.countActive(time.Now()),
+		HasBulkLoad:   r.server.PollBulkLoad() || hasChannelBacklog,
+		ChannelCount:  channelCount,
 		WaitPercent:   int(r.waitPercent.Load()),
 		StolenPercent: int(r.stolenPercent.Load()),
 		IsUnusable:    r.isDiskFull.Load() || r.isLeaving.Load() || r.admissionHealth.cause.Load() != nil,
