@@ -21,3 +21,25 @@ func TestLogIsComparedAgainWithLaterVote(t *testing.T) {
 		t.Error("the log is accepted without a comparison with the late vote")
 	}
 }
+
+func TestPrefixMustWinWithoutSource(t *testing.T) {
+	reconfigure := func(b *Ballot) { b.Log.Configuration = "later" }
+	unverify := func(b *Ballot) { b.IsRestarted = true }
+	for name, testCase := range map[string]struct {
+		votes    Tally
+		expected string
+	}{
+		"quorum":                {Tally{newBallot("a", 2, 9), newBallot("b", 2, 6), newBallot("c", 2, 7)}, "c"},
+		"no quorum":             {Tally{newBallot("a", 2, 9), newBallot("b", 2, 6)}, ""},
+		"another configuration": {Tally{newBallot("a", 2, 9, reconfigure), newBallot("b", 2, 6), newBallot("c", 2, 7)}, ""},
+		"earlier epoch":         {Tally{newBallot("a", 2, 9), newBallot("b", 1, 6), newBallot("c", 1, 7)}, ""},
+		"unverified source":     {Tally{newBallot("a", 2, 9, unverify), newBallot("b", 2, 6), newBallot("c", 2, 7)}, ""},
+		"unverified voter":      {Tally{newBallot("a", 2, 9), newBallot("b", 2, 6), newBallot("c", 2, 7, unverify)}, ""},
+	} {
+		campaign := Campaign{Votes: testCase.votes}
+		prefix, found := campaign.ChoosePrefix("b", "a")
+		if found != (testCase.expected != "") || found && prefix.Member.ID != testCase.expected {
+			t.Errorf("case=%q gives voter=%s found=%t, expected voter=%q", name, prefix.Member.ID, found, testCase.expected)
+		}
+	}
+}

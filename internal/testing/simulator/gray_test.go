@@ -25,14 +25,14 @@ func TestPrimaryWhoseFramesStallMakesNoWriteLate(t *testing.T) {
 // begins to copy its uncommitted frames, without which the votes that follow win.
 func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
 	t.Parallel()
-	newScript := func(lateVoterCount int) func(*scenario) {
+	newScript := func(lateVoterCount, voteFrameCount int) func(*scenario) {
 		return func(s *scenario) {
 			s.preferHostOf(s.others[3])
 			s.runFor(2 * time.Second)
 			hasWon := false
 			s.network.interceptMessage = func(from, _ *node, message protocol.Message) (isDropped bool) {
 				if message.Vote != nil && from == s.primary {
-					message.Vote.Frames = nil // At full load they exceed the size of a vote.
+					message.Vote.Frames = message.Vote.Frames[:min(voteFrameCount, len(message.Vote.Frames))] // At full load they exceed the size of a vote.
 					return lateVoterCount == 0
 				}
 				return message.Vote != nil && !hasWon && slices.Contains(s.others[:lateVoterCount], from)
@@ -52,8 +52,9 @@ func TestCandidateCopiesNoLogOverBadLinkOfOldPrimary(t *testing.T) {
 			})
 		}
 	}
-	runScenario(t, newScript(0), useOnlyVoters, useSteadyLoad)
-	runScenario(t, newScript(2), useOnlyVoters, useSteadyLoad)
+	runScenario(t, newScript(0, 0), useOnlyVoters, useSteadyLoad)
+	runScenario(t, newScript(2, 0), useOnlyVoters, useSteadyLoad)
+	runScenario(t, newScript(2, 1), useOnlyVoters, useSteadyLoad)
 }
 
 func TestOneSlowSyncOfAllFollowersDeposesNoPrimary(t *testing.T) {
