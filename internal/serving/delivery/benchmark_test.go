@@ -44,6 +44,7 @@ var (
 	peerCount       = flag.Int("peer-count", 63, "number of shards with which the measured primary exchanges payments")
 	paymentRate     = flag.Int("payment-rate", 40_000, "payments per second that the measured primary debits")
 	crossShardShare = flag.Float64("cross-shard-share", 0.8, "share of the payments that leave the shard; as many arrive")
+	peerInterval    = flag.Duration("peer-interval", 8*time.Millisecond, "mean time between the deliveries of a peer, which its own 63 channels would determine")
 	commitDelay     = flag.Duration("commit-delay", 2*time.Millisecond, "time from the proposal of a frame to its commit")
 )
 
@@ -92,7 +93,7 @@ func BenchmarkChannels(b *testing.B) {
 	go func() { _ = http.Serve(listener, hub.service) }()
 	time.Sleep(2 * time.Second)
 	_, _ = io.WriteString(input, "\n")
-	hub.sendPayments(destinations, *paymentRate, *crossShardShare, *paymentRate)
+	hub.sendPayments(destinations, *paymentRate, *crossShardShare, *paymentRate, time.Millisecond)
 	time.Sleep(50 * time.Millisecond)
 
 	hub.takeLatencies()
@@ -101,7 +102,7 @@ func BenchmarkChannels(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	before := readProcessorTime()
-	hub.sendPayments(destinations, *paymentRate, *crossShardShare, b.N)
+	hub.sendPayments(destinations, *paymentRate, *crossShardShare, b.N, time.Millisecond)
 	b.StopTimer()
 	b.ReportMetric(float64((readProcessorTime()-before).Nanoseconds())/1000/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(hub.payloadSize.Load())/float64(b.N), "log-B/op")
@@ -135,7 +136,7 @@ func runPeers(b *testing.B, hubAddress string) {
 	_, _ = input.ReadString('\n')
 	for _, peer := range peers {
 		if rate := int(float64(*paymentRate) * *crossShardShare / float64(*peerCount)); rate > 0 {
-			go peer.sendPayments([]int{0}, rate, 1, 1<<40)
+			go peer.sendPayments([]int{0}, rate, 1, 1<<40, *peerInterval)
 		}
 	}
 	_, _ = io.Copy(io.Discard, input)
@@ -193,7 +194,7 @@ type pendingCommit struct {
 }
 
 func startPrimary(ctx context.Context, b *testing.B, tasks *sync.WaitGroup, shardID int, routes *topology.Routes, endpoint *network.Network, directory string) *primary {
-	memoryBudget, applyInterval := int64(storage.MinMemoryBudget), 100*time.Millisecond
+	memoryBudget, applyInterval := int64(128<<20), 100*time.Millisecond
 	if shardID == 0 {
 		memoryBudget, applyInterval = 1<<30, 8*time.Millisecond
 	}
@@ -311,10 +312,10 @@ func (p *primary) addRequest(group *executor.Group, arguments ...string) {
 }
 
 // sendPayments is an open loop. It records the latency of each payment that leaves the shard, or of each group if none does.
-func (p *primary) sendPayments(destinations []int, rate int, crossShardShare float64, count int) {
+func (p *primary) sendPayments(destinations []int, rate int, crossShardShare float64, count int, interval time.Duration) {
 	stream, memo, startedAt := executor.NewOwnStream(), strings.Repeat("m", 100), time.Now()
 	drawTag := func(shardID int) string { return p.tags[shardID][rand.IntN(len(p.tags[shardID]))] }
-	for sentCount := 0; sentCount < count; time.Sleep(max(time.Millisecond, time.Duration(rand.Float64()*2e9)/time.Duration(rate))) {
+	for sentCount := 0; sentCount < count; time.Sleep(interval/2 + rand.N(interval)) {
 		for dueCount := min(int(time.Since(startedAt).Seconds()*float64(rate)), count); sentCount < dueCount; {
 			group, sentAt := newGroup(stream), time.Now()
 			for ; sentCount < dueCount && !group.IsFull(); sentCount++ {

@@ -59,6 +59,7 @@ type Dispatcher struct {
 	lastSerial uint64
 	// queueSize is the sum of those of channels.
 	queueSize int
+	pacer     pacer
 
 	isSurveying, isClosed bool
 	isRetrying            [command.RetryKindCount]bool
@@ -95,6 +96,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		d.slots = slots
 		d.survey()
 	}
+	d.pacer.handleTick()
 	for _, s := range d.channels {
 		if s != nil {
 			s.advance()
@@ -102,11 +104,14 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	}
 }
 
-// HandleEntries takes committed entries, and keeps them.
+// HandleEntries takes the committed entries of a frame, and keeps them.
 func (d *Dispatcher) HandleEntries(entries []channel.Queued) {
 	for _, entry := range entries {
 		tracepoint.RecordEntries(tracepoint.EntryCommitted, d.options.Shard, entry.Destination, entry.Position.Number-1, entry.Position.Number)
 		d.getSender(entry.Destination).enqueue(entry)
+	}
+	if len(entries) > 0 {
+		d.pacer.handleFrame()
 	}
 	for _, entry := range entries {
 		if s := d.channels[entry.Destination]; s.last == entry.Position.Number && s.hasHead {

@@ -48,6 +48,7 @@ type sender struct {
 	sentCount int
 	window    window
 	sentAt    time.Duration
+	isPaced   bool
 	isLoading bool
 	loadAt    time.Duration
 	// waitingSince is when delivered last advanced, or fell behind last.
@@ -203,10 +204,11 @@ func (s *sender) advance() {
 		return
 	}
 	// While a channel fails, one delivery at a time finds out when it works again.
-	for s.head.Stop == "" && !s.awaitsRefunds() && s.hasEntriesToSend() && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) {
+	for s.head.Stop == "" && !s.awaitsRefunds() && s.hasEntriesToSend() && !s.window.isFull() && (s.failureCount == 0 || s.window.isEmpty()) &&
+		s.dispatcher.pacer.takeTurn(s, len(s.queue)-s.sentCount) {
 		s.send(min(min(len(s.queue), s.window.maxEntryCount)-s.sentCount, channel.MaxDeliveryCount))
 	}
-	if s.window.isEmpty() && now >= s.probeAt && s.settlementCount == 0 {
+	if s.window.isEmpty() && now >= s.probeAt && s.settlementCount == 0 && !s.isPaced {
 		s.send(0)
 	}
 	if s.head.Stop == "" && !s.isLoading && now >= s.loadAt && s.getPosition(len(s.queue)).Number < s.last && s.queueSize-s.laterSize < s.getQueueLimit()/2 {
