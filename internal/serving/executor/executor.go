@@ -183,6 +183,8 @@ type Executor struct {
 	inboxMutex sync.Mutex
 	inbox      []*Group
 	isStopped  bool
+	// isWoken says that a step will take inbox soon, and awaitsSeal that one will before it seals the open batch.
+	isWoken, awaitsSeal bool
 }
 
 type checksumResult struct {
@@ -287,9 +289,11 @@ func (e *Executor) Submit(group *Group) {
 		return
 	}
 	e.inbox = append(e.inbox, group)
-	isFirst := len(e.inbox) == 1
+	// Each channel's calls arrive by themselves, and waking the executor costs more than executing one.
+	needsWakeUp := !e.isWoken && (!e.awaitsSeal || !group.isChannelCall())
+	e.isWoken = e.isWoken || needsWakeUp
 	e.inboxMutex.Unlock()
-	if isFirst {
+	if needsWakeUp {
 		e.monitor.wake.Notify()
 	}
 }

@@ -125,6 +125,11 @@ func (p *pipeline) step() (hasMore bool) {
 	if p.monitor.needsApplied.Load() {
 		p.monitor.applyRequested.Notify()
 	}
+	if len(p.open.groups) > 0 {
+		p.inboxMutex.Lock()
+		p.awaitsSeal = true
+		p.inboxMutex.Unlock()
+	}
 	return hasMore && !p.wasRefused
 }
 
@@ -134,7 +139,7 @@ func (p *pipeline) receive() {
 	p.inboxMutex.Lock()
 	p.queued.addLast(p.inbox)
 	clear(p.inbox)
-	p.inbox = p.inbox[:0]
+	p.inbox, p.isWoken, p.awaitsSeal = p.inbox[:0], false, false
 	p.inboxMutex.Unlock()
 
 	p.monitor.mutex.Lock()
