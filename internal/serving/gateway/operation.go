@@ -29,6 +29,8 @@ type operation struct {
 	isLargeWrite, isKeyless bool
 	// exceededShare is nil unless the operation exceeds its account's share of the gateway.
 	exceededShare *share
+	// isOutageWaiter is set if the operation keeps its whole timeout although its shard is in an outage.
+	isOutageWaiter bool
 	// redirectCount counts the moves of a keyless operation to another shard.
 	redirectCount int
 	// startsWatch is set on each WATCH. requiresWatch is set on the transaction that follows them, until that has its EXEC.

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
@@ -256,7 +257,9 @@ func (p *pipeline) handleReply(answered *operation) {
 // recordProgressLocked restarts the timeouts of the operations that wait behind answered.
 func (p *pipeline) recordProgressLocked(answered *operation) {
 	state, now := answered.state, new(time.Now())
-	state.hasReply = state.hasReply || !answered.isDeferred
+	if state.hasReply = state.hasReply || !answered.isDeferred; !resp.IsPending(answered.Reply) { // That may be the provisional reply, which is old.
+		p.upstreams.getShard(answered.shard).outage.repliedAt.Store(now)
+	}
 	if state.repliedAt.Store(now); answered.isLargeWrite {
 		p.upstreams.getShard(answered.shard).largeWrites.answeredAt.Store(now)
 	}
@@ -344,20 +347,29 @@ func (p *pipeline) expire(now time.Time, timeout time.Duration) (firstReply []by
 	p.redirectKeylessLocked(now)
 	p.confirmBusyShardsLocked(now)
 	for _, shard := range p.listSilentShardsLocked(now.Add(-timeout)) {
-		minAge := timeout - burstDuration
-		if p.hasPausedInput.Load() {
-			minAge = math.MinInt64
-			p.refuseBacklogLocked(shard, now)
-		}
-		reason := fmt.Sprintf("no primary of shard=%d answered within timeout=%v", shard, timeout)
-		for _, expired := range slices.Backward(p.operations) {
-			if expired.shard == shard && !expired.isFinished && now.Sub(expired.receivedAt) >= minAge && p.cancelLocked(expired, reason) {
-				firstReply = expired.Reply
-			}
+		firstReply = p.expireShardLocked(shard, now, timeout, timeout-burstDuration, firstReply)
+	}
+	if p.advanceLocked(); p.exceedsOutageLimitLocked(now) {
+		oldest := p.operations[0]
+		firstReply = p.expireShardLocked(oldest.shard, now, p.requestTimeout, now.Sub(oldest.receivedAt)-burstDuration, firstReply)
+		p.advanceLocked()
+	}
+	return firstReply
+}
+
+// expireShardLocked cancels the operations for shard that have minAge. It returns the reply of the first, or else defaultReply.
+func (p *pipeline) expireShardLocked(shard int, now time.Time, timeout, minAge time.Duration, defaultReply []byte) []byte {
+	if p.hasPausedInput.Load() {
+		minAge = math.MinInt64
+		p.refuseBacklogLocked(shard, now)
+	}
+	reply, reason := defaultReply, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", shard, timeout)
+	for _, expired := range slices.Backward(p.operations) {
+		if expired.shard == shard && !expired.isFinished && now.Sub(expired.receivedAt) >= minAge && p.cancelLocked(expired, reason) {
+			reply = expired.Reply
 		}
 	}
-	p.advanceLocked()
-	return firstReply
+	return reply
 }
 
 // expireForClosedInput is expire for a client that has hung up.

@@ -113,6 +113,7 @@ func (q *largeWriteQueue) wasActiveSince(start time.Time, ownCount int32) bool {
 // sharedShard is all clients' use of one shard.
 type sharedShard struct {
 	largeWrites largeWriteQueue
+	outage      outageState
 	// lenders maps the name of an account to its *lender.
 	lenders sync.Map
 }
@@ -191,13 +192,15 @@ func (p *upstreamPool) confirmPrimary(key upstreamKey, hasLargeWrite bool) {
 	if deniedAt := queue.deniedAt.Load(); !hasLargeWrite && deniedAt != nil && time.Since(*deniedAt) < minProbeInterval || queue.isProbed.Swap(true) {
 		return
 	}
-	probed := p.open(key)
+	probed, outage := p.open(key), &p.getShard(key.shard).outage
+	outage.probedAt.Store(new(time.Now()))
 	probed.ProbeLargeRequests(func(hasLargeRequests bool) {
 		if probed.close(); hasLargeWrite || hasLargeRequests {
 			queue.confirmedAt.Store(new(time.Now()))
 		} else {
 			queue.deniedAt.Store(new(time.Now()))
 		}
+		outage.probedAt.Store(nil)
 		queue.isProbed.Store(false)
 	})
 }
