@@ -40,6 +40,8 @@ type Delivery struct {
 	HasAgreedEverywhere bool `cbor:",omitempty"`
 	// HeirRanges is valid with it, and has those that the destination, a child of the source, must apply.
 	HeirRanges HeirRanges `cbor:",omitempty"`
+	// KnownBlocked names the lists of blocked credits that the source has, and that the receipt may omit.
+	KnownBlocked BlockedVersion `cbor:",omitzero"`
 	// Previous is the position before Entries.
 	Previous Position
 	Entries  Entries
@@ -67,6 +69,9 @@ type Receipt struct {
 	Blocked []BlockedEntry
 	// InheritedBlocked is the same for the other channels to this shard or its ancestors, if either end is the child of a split.
 	InheritedBlocked []InheritedEntry `cbor:",omitempty"`
+	// OmitsBlocked says that both lists are left out, because BlockedVersion is Delivery.KnownBlocked.
+	BlockedVersion BlockedVersion `cbor:",omitzero"`
+	OmitsBlocked   bool           `cbor:",omitempty"`
 	// Splits holds the slots that the destination has given to each child, if a rejection has ReasonMoved.
 	Splits map[int]hashslot.Ranges `cbor:",omitempty"`
 	// HeirCredits has the ranges of the channels to the source that the destination has applied as its heir.

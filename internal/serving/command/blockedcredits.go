@@ -14,7 +14,7 @@ import (
 
 // putBlockedCredit makes receipts list the entry number of head while an amount of route is blocked.
 func (e *execution) putBlockedCredit(head *channel.Inbound, number uint64, route paymentRoute, group uint64) {
-	head.LastBlocked = max(head.LastBlocked, number)
+	head.LastBlocked, e.primary.blockedVersions = max(head.LastBlocked, number), blockedVersions{}
 	e.putElement(appendNumberedKey(nil, prefixBlockedCredit, head.ID, number), appendRoute(appendUvarints(nil, group), route))
 }
 

@@ -61,7 +61,7 @@ func NewDeliveryCall(delivery channel.Delivery) (*Call, error) {
 		if head != stored {
 			e.putInbound(&head)
 		}
-		result.Receipt, err = e.newReceipt(delivery.Header, &head)
+		result.Receipt, err = e.newReceipt(delivery.Header, &head, delivery.KnownBlocked)
 		if result.Receipt.IsFenced, result.Receipt.AwaitsSource = isFenced, awaitsSource; len(delivery.Entries) == 0 && err == nil {
 			result.Receipt.ReplayedAt, err = readLastReplay(e.reader)
 		}
@@ -169,7 +169,7 @@ func (e *execution) forceCredit(head *channel.Inbound, number uint64, entry *cha
 	return isPosted, err
 }
 
-func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (receipt channel.Receipt, err error) {
+func (e *execution) newReceipt(header channel.Header, head *channel.Inbound, knownBlocked channel.BlockedVersion) (receipt channel.Receipt, err error) {
 	receipt = channel.Receipt{Header: header, Applied: head.Applied, RejectionHash: head.Rejections, IsDiskFull: e.primary.checkSpace() != nil}
 	if head.LastRejection > header.Settled {
 		receipt.Rejected, err = e.listRejections(head, header.Settled)
@@ -182,11 +182,8 @@ func (e *execution) newReceipt(header channel.Header, head *channel.Inbound) (re
 			receipt.Splits[fork.Child] = fork.Slots
 		}
 	}
-	if head.LastBlocked != 0 && err == nil {
-		receipt.Blocked, err = e.listBlockedCredits(head)
-	}
-	if err == nil && e.primary.getSplits().isChild(max(head.Source, head.Destination)) {
-		receipt.InheritedBlocked, err = e.listInheritedBlocked(head.ID)
+	if err == nil {
+		err = e.addBlockedLists(&receipt, head, knownBlocked)
 	}
 	if err == nil {
 		receipt.HeirCredits, err = e.listHeirCredits(head.Source)

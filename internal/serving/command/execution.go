@@ -47,7 +47,7 @@ type execution struct {
 	memoBuffer, termsBuffer []byte
 	// startedRoute is that of the legs that the running ATOMIC has debited, or zero.
 	startedRoute paymentRoute
-	// hasUsedCaches says that a rollback must empty the primary's caches of groups and held amounts.
+	// hasUsedCaches says that a rollback must empty the primary's caches of groups, held amounts and blocked credits.
 	hasUsedCaches bool
 
 	// payer and payee are the accounts of the running payment, and capturedHold its hold.
@@ -191,7 +191,7 @@ func (e *execution) rollBack() {
 	e.primary.watches.discardModified()
 	e.discardChannelChanges()
 	if e.startedRoute = (paymentRoute{}); e.hasUsedCaches {
-		e.primary.groups, e.primary.hasHeld = nil, false
+		e.primary.groups, e.primary.hasHeld, e.primary.blockedVersions = nil, false, blockedVersions{}
 	}
 	e.precomputation.resetUse()
 }

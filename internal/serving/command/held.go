@@ -137,6 +137,7 @@ func (e *execution) addBlockedCount(route paymentRoute, change int) error {
 	if route.number == 0 {
 		return nil
 	}
+	e.primary.blockedVersions = blockedVersions{}
 	count, err := e.countBlocked(route)
 	if key := appendNumberedKey(nil, prefixBlockedRoute, route.ID, route.number); count+change > 0 {
 		e.primary.blockedRoutes = mayBePresent

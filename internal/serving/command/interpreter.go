@@ -128,7 +128,8 @@ type primaryState struct {
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
 	// storedRefusal is the result of GetStoredRefusal.
-	storedRefusal error
+	storedRefusal   error
+	blockedVersions blockedVersions
 	// These are the cursors of listNextElements.
 	blockedCursor, waitingCursor, displacedCursor, busyAccountCursor []byte
 	ledgerClock                                                      ledgerClockCache

@@ -56,7 +56,7 @@ func NewReplayCall(id channel.ID, batch channel.Batch) (*Call, error) {
 		}
 		e.putInbound(&head)
 		e.putElement(replayKey, appendGTID(nil, e.gtid))
-		result.Receipt, err = e.newReceipt(channel.Header{ID: id, Settled: head.Applied.Number}, &head)
+		result.Receipt, err = e.newReceipt(channel.Header{ID: id, Settled: head.Applied.Number}, &head, channel.BlockedVersion{})
 		return cmp.Or(err, e.extendHeirRanges(id, applied, e.skippedSlots))
 	})
 	call.mayWriteAnyKey = true

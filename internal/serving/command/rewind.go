@@ -79,6 +79,7 @@ func (e *execution) reverseEntry(head *channel.Inbound, number uint64, entry *ch
 		return nil
 	}
 	if number <= head.LastBlocked {
+		e.primary.blockedVersions = blockedVersions{}
 		e.transaction.DeleteElement(appendNumberedKey(nil, prefixBlockedCredit, head.ID, number))
 	}
 	head.CreditedTotal -= entry.GetMovedAmount()

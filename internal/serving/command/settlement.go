@@ -19,7 +19,7 @@ const (
 
 // NewSettlementCall returns the call that applies receipt on its source: it refunds the rejected entries, or stops the
 // channel if the receipt contradicts this end. It may leave a rest for another call. No full disk refuses it.
-func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
+func NewSettlementCall(receipt channel.Receipt) *Call {
 	call := newChannelCall("cascade.settle", flagsAlwaysAccepted, func(e *execution, result *ChannelResult) error {
 		head, err := e.getOutbound(receipt.Destination)
 		if err != nil {
@@ -28,10 +28,10 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 		// Entries that a restore has just added have no chunk yet, so the next receipt has to do.
 		isEarly := len(head.unflushed.Entries) > 0 && receipt.Applied.Number > head.unflushed.Previous.Number
 		// Only the present epoch's delivery has fenced the earlier primaries.
-		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" && !isEarly {
+		if receipt.SourceEpoch == e.gtid.Epoch && receipt.Refusal == "" && !receipt.OmitsBlocked && !isEarly {
 			e.primary.observeHeirCredits(&receipt)
 			head.isDestinationFull = receipt.IsDiskFull
-			err = e.settleReceipt(&head.Outbound, &receipt, hasLegs || len(receipt.Rejected) > 0, result)
+			err = e.settleReceipt(&head.Outbound, &receipt, result)
 		}
 		tracepoint.RecordEntries(tracepoint.SettlementExecuted, receipt.Source, receipt.Destination, receipt.Settled, head.Settled.Number)
 		result.Heads, result.CededSlots = append(result.Heads, head.Outbound), e.primary.getSplits().cededSlots
@@ -41,8 +41,7 @@ func NewSettlementCall(receipt channel.Receipt, hasLegs bool) *Call {
 	return call
 }
 
-// settleReceipt stops before the first entry that changes a balance unless mayWriteKeys.
-func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Receipt, mayWriteKeys bool, result *ChannelResult) (err error) {
+func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Receipt, result *ChannelResult) (err error) {
 	if receipt.Applied.Number < head.Settled.Number && receipt.Applied.Number >= receipt.Settled {
 		return nil // A later receipt has overtaken it.
 	}
@@ -56,7 +55,7 @@ func (e *execution) settleReceipt(head *channel.Outbound, receipt *channel.Recei
 		if head.AgreedEpoch = e.gtid.Epoch; head.CreditedAt.Epoch != receipt.CreditedAt.Epoch || head.CreditedAt.Compare(receipt.ReplayedAt) < 0 {
 			head.CreditedAt = receipt.CreditedAt // The earlier epoch may be lost, and its credits replayed.
 		}
-		err = cmp.Or(e.updateBlockedCredits(head, receipt, isOvertaken), e.updateInheritedBlocked(head, receipt, isOvertaken), e.settleEntries(head, receipt, mayWriteKeys, result))
+		err = cmp.Or(e.applyBlockedLists(head, receipt, isOvertaken), e.settleEntries(head, receipt, result))
 	}
 	if *head != stored {
 		e.putOutbound(head)
@@ -115,7 +114,7 @@ func (e *execution) findPosition(head *channel.Outbound, number uint64) (channel
 }
 
 // settleEntries reads only the chunks in which something is to be done.
-func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Receipt, mayWriteKeys bool, result *ChannelResult) error {
+func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Receipt, result *ChannelResult) error {
 	previous, applied := head.Settled.Number, receipt.Applied.Number
 	if applied == previous {
 		return nil
@@ -126,10 +125,7 @@ func (e *execution) settleEntries(head *channel.Outbound, receipt *channel.Recei
 		return index.end.Number < applied && len(chunks) < maxSettledChunkCount
 	})
 	head.CreditedAt = receipt.CreditedAt
-	remainingStepCount := 0
-	if mayWriteKeys {
-		remainingStepCount = maxSettledStepCount * stepCost
-	}
+	remainingStepCount := maxSettledStepCount * stepCost
 	for index := 0; index < len(chunks) && err == nil && !result.NeedsMoreSteps; index++ {
 		switch chunk := chunks[index]; {
 		case chunk.hasLegs || receipt.Rejected.HasAnyIn(head.Settled.Number, chunk.end.Number):

@@ -67,14 +67,14 @@ func appendCompactStart(buffer []byte, kind messageKind, h *channel.Header, p ch
 }
 
 func appendDelivery(buffer []byte, isDuplex bool, d *channel.Delivery) []byte {
-	if !isDuplex || d.IsStopped || d.HasAgreedEverywhere || len(d.CededSlots)+len(d.HeirRanges) > 0 {
+	if !isDuplex || d.IsStopped || d.HasAgreedEverywhere || d.KnownBlocked != (channel.BlockedVersion{}) || len(d.CededSlots)+len(d.HeirRanges) > 0 {
 		return appendCBOR(buffer, isDuplex, kindDelivery, *d)
 	}
 	return append(appendUvarints(appendCompactStart(buffer, kindCompactDelivery, &d.Header, d.Previous), uint64(d.DestinationEpoch)), d.Entries...)
 }
 
 func appendReceipt(buffer []byte, isDuplex bool, r *channel.Receipt) []byte {
-	if !isDuplex || r.IsFenced || r.AwaitsSource || r.IsDiskFull || r.ReplayedAt != (gtid.GTID{}) ||
+	if !isDuplex || r.IsFenced || r.AwaitsSource || r.IsDiskFull || r.ReplayedAt != (gtid.GTID{}) || r.OmitsBlocked || r.BlockedVersion != (channel.BlockedVersion{}) ||
 		len(r.Refusal)+len(r.Blocked)+len(r.InheritedBlocked)+len(r.Splits)+len(r.HeirCredits) > 0 {
 		return appendCBOR(buffer, isDuplex, kindAnswer, answer{Receipt: new(*r)})
 	}

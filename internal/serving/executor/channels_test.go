@@ -52,7 +52,7 @@ func (f *channelFixture) executeCall(call *command.Call) (err error) {
 
 func (f *channelFixture) settle(receipt channel.Receipt) error {
 	receipt.Header = channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: 2}
-	return f.executeCall(command.NewSettlementCall(receipt, false))
+	return f.executeCall(command.NewSettlementCall(receipt))
 }
 
 func TestEntriesLeaveOnlyOnceCommitted(t *testing.T) {

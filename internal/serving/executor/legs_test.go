@@ -39,7 +39,7 @@ func (f *channelFixture) settleBesideLargeWrite(key string, isRejected bool) {
 	if rejection := (channel.Rejection{Number: receipt.Applied.Number, Reason: noAccount}); isRejected {
 		receipt.Rejected, receipt.RejectionHash = channel.Rejections{rejection}, rejection.ExtendHash(0)
 	}
-	f.executor.SubmitCall(NewOwnStream(), command.NewSettlementCall(receipt, true), func(err error) {
+	f.executor.SubmitCall(NewOwnStream(), command.NewSettlementCall(receipt), func(err error) {
 		if err != nil {
 			f.t.Error(err)
 		}

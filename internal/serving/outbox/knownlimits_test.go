@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,28 +9,6 @@ import (
 	"example.com/cascade/internal/model/channel"
 	"example.com/cascade/internal/serving/command"
 )
-
-func TestReceiptOmitsBlockedCreditsThatTheSourceKnows(t *testing.T) {
-	const count = 100
-	c := newCluster(t)
-	for index := range count {
-		c.debit("%s", formatAtomic(fmt.Sprint(index), fmt.Sprintf("TRANSFER {0}l%d {0}a {1}a 1 MINBALANCE -999", index), fmt.Sprintf("TRANSFER {0}m%d {0}a {0b}a 1 MINBALANCE -999", index)))
-	}
-	c.shards[0].isStalled = true // The payee promises, and is then replaced.
-	c.run(time.Second)
-	c.expect("SET {1}a text", "+OK")
-	c.shards[0].isStalled = false
-	var last channel.Delivery
-	c.isLost = func(delivery channel.Delivery) bool {
-		if delivery.ID == (channel.ID{Destination: 1}) {
-			last = delivery
-		}
-		return false
-	}
-	c.run(30 * time.Second)
-	listedCount := len(c.deliver(last).Blocked)
-	knownissuetest.ExpectFailure(t, last.Settled == 2*count && listedCount == count, "a receipt lists blocked_count=%d credits that are settled", listedCount)
-}
 
 // A primary with a larger budget stands for release 0.5.0, which has accepted groups of any size.
 func TestHeirRestoresGroupThatExceedsAFrame(t *testing.T) {

@@ -116,7 +116,7 @@ func TestReceiptOfAnEarlierEpochOpensNoChannel(t *testing.T) {
 	early := c.deliver(channel.Delivery{Header: channel.Header{ID: channel.ID{Destination: 1}, SourceEpoch: c.shards[0].store.Next.Epoch}})
 	c.expect("TRANSFER {0}lost {0}a {1}a 10", "*3 ok @0 @1")
 	forceFailover()
-	c.shards[0].commit(command.NewSettlementCall(early, false))
+	c.shards[0].commit(command.NewSettlementCall(early))
 	c.expect("TRANSFER {0}lost {0}a {1}a 10", "-CHANNEL unconfirmed")
 }
 

@@ -81,6 +81,7 @@ type sender struct {
 	// verified is a receipt whose entries up to verifiedNumber are known to be this channel's.
 	verified       channel.Receipt
 	verifiedNumber uint64
+	knownBlocked   channel.KnownBlocked
 	// waits is in order of number.
 	waits []wait
 }
@@ -252,7 +253,7 @@ func (s *sender) send(maxCount int) {
 	s.window.addFlight(flight{d.lastSerial, previous.Number, end.Number, d.now})
 	header := channel.Header{ID: s.id, SourceEpoch: d.options.Epoch, Serial: d.lastSerial, Settled: s.head.Settled.Number}
 	d.options.Effects.Send(channel.Delivery{
-		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch,
+		Header: header, IsStopped: s.head.Stop != "", DestinationEpoch: s.head.CreditedAt.Epoch, KnownBlocked: s.knownBlocked.Version,
 		CededSlots: d.cededSlots, HasAgreedEverywhere: d.hasAgreedEverywhere, HeirRanges: d.heirRanges[s.id.Destination], Previous: previous, Entries: entries,
 	})
 }
@@ -262,6 +263,9 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 	answered, isLate, found := s.window.findFlight(receipt.Serial)
 	if !found || isLate && receipt.Refusal != "" {
 		return
+	}
+	if !s.knownBlocked.CompleteReceipt(&receipt) {
+		return // A later one lists the blocked credits again.
 	}
 	if s.refusal = receipt.Refusal; receipt.Refusal != "" {
 		s.recordFailure()
@@ -305,7 +309,7 @@ func (s *sender) handleReceipt(receipt channel.Receipt) {
 func (s *sender) settle() {
 	receipt := s.unsettled
 	s.settlementCount, s.settling, s.unsettled = s.settlementCount+1, receipt, nil
-	s.dispatcher.execute(command.NewSettlementCall(receipt.Receipt, s.lastLeg > s.head.Settled.Number), func(result *command.ChannelResult) {
+	s.dispatcher.execute(command.NewSettlementCall(receipt.Receipt), func(result *command.ChannelResult) {
 		if s.settlementCount--; result == nil {
 			s.endWaitsUpTo(receipt.Applied.Number) // A former primary will never store their outcomes.
 			s.retrySettlement(receipt, s.dispatcher.now+settlementDelay)
