@@ -35,10 +35,18 @@ func (c *controller) submitRecovery(request adminapi.Request) {
 	c.startRecovery(c.confirmAllRegions(request))
 }
 
-// startRecovery starts `cascade force-failover` or `cascade recover-store`, unless the planner refuses it.
-func (c *controller) startRecovery(request adminapi.Request) {
+// submitLastRecovery is submitRecovery once every node runs. No later history can then appear, so the operator consents to its loss, as the runbook says.
+func (c *controller) submitLastRecovery(request adminapi.Request) {
+	if c.startRecovery(c.confirmAllRegions(request)) {
+		request.AllowUnshared = true
+		c.submitRecovery(request)
+	}
+}
+
+// startRecovery starts `cascade force-failover` or `cascade recover-store`, unless the planner refuses it. mayDiverge is true for planner.ErrMayDiverge.
+func (c *controller) startRecovery(request adminapi.Request) (mayDiverge bool) {
 	if c.lacksSlots(request) {
-		return
+		return false
 	}
 	members, err := c.listGroup(request)
 	var plans []planner.RecoveryPlan
@@ -51,7 +59,7 @@ func (c *controller) startRecovery(request adminapi.Request) {
 		err = c.checkAbandonedHistories(members, plans)
 	}
 	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(c.observeShard()) {
-		return
+		return errors.Is(err, planner.ErrMayDiverge)
 	}
 	for index, m := range members {
 		m.recoveryCount++
@@ -62,6 +70,7 @@ func (c *controller) startRecovery(request adminapi.Request) {
 	for _, m := range members {
 		m.recoverShard(m.operation)
 	}
+	return false
 }
 
 // checkAbandonedHistories returns the refusal, if any, of the plans of members because of the cluster's other shards.
@@ -73,7 +82,13 @@ func (c *controller) checkAbandonedHistories(members []*groupMember, plans []pla
 	for index, m := range members {
 		sources[m.clusterShard.shardIndex] = plans[index].Report.Source
 	}
-	view := cluster.observeForks()
+	var views []planner.Shard
+	for _, s := range cluster.shards {
+		if s.controller != nil { // Only a controller recovers a shard.
+			views = append(views, s.observeOwnShard())
+		}
+	}
+	view := planner.NewForkView(views, cluster.slots.InitialShardCount).ImposeLostSplits()
 	for index, m := range members {
 		if _, err := view.CheckAbandonedHistory(m.clusterShard.shardIndex, plans[index].Report, sources, m.request); err != nil {
 			cluster.statistics["refused_abandoned_history"]++

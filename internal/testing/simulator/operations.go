@@ -157,7 +157,7 @@ func (c *controller) checkRecovery() {
 			c.generation = 0 // Every node answers, so a generation that none of them knows is unused.
 			c.listAllNodesInClusterFile()
 			request := c.confirmAllRegions(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true})
-			c.submitRecovery(request)
+			c.submitLastRecovery(request)
 			if c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored }) {
 				continue
 			}
@@ -195,11 +195,11 @@ func (c *controller) checkForcedFailover() {
 	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true}
 	_, err := c.listGroup(c.confirmAllRegions(request))
 	request.AllowUnshared = errors.Is(err, planner.ErrUnsharedEnds) // Every node runs, so no other log will appear.
-	c.submitRecovery(request)
+	c.submitLastRecovery(request)
 	c.schedule(adoptTimeout, func() {
 		// The fence has found damage in the source's log, and the command asks for consent to the greater loss.
 		if slices.ContainsFunc(c.operations, func(o *operation) bool { return o.hasShortfall && c.findNode(o.step.Recovery.Source).hasDiskFault }) {
-			c.submitRecovery(request)
+			c.submitLastRecovery(request)
 		}
 	})
 	if !c.waitForConvergence() {
