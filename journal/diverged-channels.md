@@ -27,7 +27,8 @@ Each call names the position that it starts from, so a late one changes nothing 
 ## What it does not repair
 
 - Entries whose payee a split has moved, and takeovers. Their outcomes are shared with another shard or channel.
+- Any entries of a destination that has had a fork imposed. Its heirs keep copies of the end, and continue them by number. My first version allowed that, and an heir then skipped a replayed credit without an error (`TestSourceOfImposedForkReversesNothing`).
 - Equal entries with different outcomes that both histories have settled.
 
-A second forced failover can cause both, so it is refused while another shard has had a recovery, unless the operator passes `--allow-unshared`. That also asks for consent before acknowledged credits are reversed.
+A second forced failover can cause each, so it is refused while another shard has had a recovery, unless the operator passes `--allow-unshared`. That also asks for consent before acknowledged credits are reversed.
 The refusal ignores when that recovery was, and whether the log really has discarded writes: no survivor knows where the first failover cut it.

@@ -3,8 +3,10 @@ package command
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/cascade/internal/model/channel"
+	"example.com/cascade/internal/model/split"
 )
 
 // After forced failovers of both shards, a destination can have other entries than its source has settled under the same numbers.
@@ -43,6 +45,9 @@ func (e *execution) checkRewind(id channel.ID) error {
 		return fmt.Errorf("the repair of channel=%s needs format_version=6, and shard=%d has format_version=%d; finish its upgrade first", id, id.Destination, version)
 	case !e.getHistory().HasRecoveryAfter(0):
 		return fmt.Errorf("rewind channel=%s: shard=%d has had no recovery, so it has all that its source has settled: %w", id, id.Destination, ErrBatchMismatch)
+	case slices.ContainsFunc(e.primary.getSplits().ownership.ListForks(), func(fork split.Fork) bool { return fork.IsImposed && fork.Source == id.Destination }):
+		// An heir continues its copy of this end by number, and would skip the replayed entries.
+		return fmt.Errorf("rewind channel=%s: %w", id, errMovedAccount)
 	}
 	return nil
 }

@@ -139,3 +139,27 @@ func TestDestinationWithoutRecoveryReversesNothing(t *testing.T) {
 	}
 	c.expectBalances(99, 100, 101, 100)
 }
+
+// The heir's copy of the end keeps the reversed entry, so it would skip the replayed one under that number, which is for its account.
+func TestSourceOfImposedForkReversesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.expect("SET {g}a 0", "+OK") // Its slot stays with shard 1.
+	loseDebits, loseCredits := c.saveShard(0), c.saveShard(1)
+	c.expect("TRANSFER {0}lost {0}a {g}a 1", "*3 ok @0 @1")
+	keepFirst := c.saveUnsplitShard(1)
+	loseDebits()
+	loseCredits()
+	c.run(11 * time.Second)
+	c.expect("TRANSFER {0}kept {0}a {1}a 2", "*3 ok @0 @1")
+	c.run(11 * time.Second)
+	c.split("{1}")
+	c.publishSplits()
+	c.run(time.Second)
+	keepFirst()
+	c.run(11 * time.Second)
+	if err := c.reverseEntries(c.newReader()); !errors.Is(err, command.ErrBatchMismatch) {
+		c.repairAll([]int{0, 1, 2, 3})
+		t.Fatalf("error=%v, and the repair leaves the payee of 2 with balance=%s; expected a refusal", err, c.send("GET {1}a"))
+	}
+	c.expect("GET {g}a", "1")
+}
