@@ -31,4 +31,4 @@ Each call names the position that it starts from, so a late one changes nothing 
 - Equal entries with different outcomes that both histories have settled.
 
 A second forced failover can cause each, so it is refused while another shard has had a recovery, unless the operator passes `--allow-unshared`. That also asks for consent before acknowledged credits are reversed.
-The refusal ignores when that recovery was, and whether the log really has discarded writes: no survivor knows where the first failover cut it.
+A failover that replaces one without an origin is exempt, since that has committed nothing. Otherwise the refusal ignores when that recovery was, and whether the log really has discarded writes: no survivor knows where the first failover cut it.

@@ -22,7 +22,7 @@ var ErrMayDiverge = errors.New("start a node of the later history, or restore al
 // CheckAbandonedHistory refuses the recovery of shardID with report if it may make a channel diverge, unless request accepts that.
 // It then returns a warning. sources has the shards that request recovers.
 func (v ForkView) CheckAbandonedHistory(shardID int, report adminapi.Recovery, sources RecoverySources, request adminapi.Request) (warnings []string, err error) {
-	if !isOfRecovery(report.LostEpoch) {
+	if !isOfRecovery(report.LostEpoch) || v.findShard(shardID).hasMissedOnlyUnusedRecovery(report) {
 		return nil, nil
 	}
 	var peerIDs []int
@@ -37,6 +37,12 @@ func (v ForkView) CheckAbandonedHistory(shardID int, report adminapi.Recovery, s
 	slices.Sort(peerIDs)
 	return warnOrRefuse(request, fmt.Errorf("node=%s has missed the forced failover that led to epoch=%d, and may hold payments that it discarded, "+
 		"which shards=%v may have lost in their own recoveries; %w", report.Source, report.LostEpoch, peerIDs, ErrMayDiverge))
+}
+
+// hasMissedOnlyUnusedRecovery reports whether the only generation after the log of report is the record's. Without an origin, that has committed nothing (S7).
+func (s Shard) hasMissedOnlyUnusedRecovery(report adminapi.Recovery) bool {
+	generation := report.History.Last().Epoch.Generation() + 1
+	return s.IsStoreCurrent() && s.Record.Origin == nil && s.Record.Epoch.Generation() == generation && report.LostEpoch.Generation() == generation
 }
 
 // warnOrRefuse returns refusal, or a warning with its text if request overrides it.

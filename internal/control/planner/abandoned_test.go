@@ -39,3 +39,25 @@ func TestShardDoesNotReturnToHistoryThatRecoveredPeerHasLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestFailoverThatReplacesUnusedOneNeedsNoFurtherConsent(t *testing.T) {
+	second := gtid.Epoch(1).NextGeneration() + 7
+	peer := extendLog(newShard(1), "east-relay1", gtid.GTID{Epoch: second, Sequence: 500})
+	for name, test := range map[string]struct {
+		epoch                gtid.Epoch
+		hasOrigin, isRefused bool
+	}{
+		"no origin":            {epoch: second},
+		"an origin":            {epoch: second, hasOrigin: true, isRefused: true},
+		"a skipped generation": {epoch: second.NextGeneration(), isRefused: true},
+	} {
+		own := newShard(0)
+		if own.Record.Epoch, own.Record.PrimaryEpoch, own.Record.Origin = test.epoch, test.epoch, nil; test.hasOrigin {
+			own.Record = own.Record.SetOrigin(own.Record.Configuration)
+		}
+		report := adminapi.Recovery{Source: "v1", History: buildHistory(1, 10), LostEpoch: test.epoch}
+		if _, err := NewForkView([]Shard{own, peer}, 2).CheckAbandonedHistory(0, report, nil, confirmedRequest); errors.Is(err, ErrMayDiverge) != test.isRefused {
+			t.Errorf("%s: error=%v, expected is_refused=%t", name, err, test.isRefused)
+		}
+	}
+}
