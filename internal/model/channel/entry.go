@@ -32,7 +32,7 @@ type Entry struct {
 	Key, From, To, Memo []byte
 	// Currency is empty if From is a plain balance. Hold is the hold_key of a CAPTURE.
 	Currency, Hold []byte
-	// Legs is set in a promised credit. It has all legs of the group, in case the source loses them.
+	// Legs is set in a promised credit. It has all legs of the group, in case the source loses them. Read it with UnpackLegs.
 	Legs Entries
 	// Origin is zero unless the entry is a takeover.
 	Origin Origin

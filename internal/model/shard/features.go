@@ -31,6 +31,8 @@ type Features struct {
 	HasDelayedCreditSteps bool
 	// HasRequestRoutes is true if every primary reads the route in the record of an ATOMIC, and marks each group that it refunds.
 	HasRequestRoutes bool
+	// HasPackedLegs is true if every primary can restore a group from packed legs.
+	HasPackedLegs bool
 	// HasInboundRewinds is true if every primary keeps the count of rewinds in the head of an inbound end.
 	HasInboundRewinds bool
 }
@@ -42,6 +44,6 @@ func (v FormatVersion) GetFeatures() Features {
 		HasAtomic: isVersion5, HasChannels: isVersion5, RequiresWriteIdentity: isVersion5, KeepsDamagedVote: isVersion5, RequiresSignedRecovery: isVersion5,
 		HasRegionRules: isVersion5, HasSingleSync: isVersion5, HasAccounts: isVersion5, HasSplits: isVersion5,
 		HasMonotonicHolds: v >= FormatVersion6, HasImportBlocks: v >= FormatVersion6, HasRejectionCheckpoints: v >= FormatVersion6,
-		HasDelayedCreditSteps: v >= FormatVersion6, HasRequestRoutes: v >= FormatVersion6, HasInboundRewinds: v >= FormatVersion6,
+		HasDelayedCreditSteps: v >= FormatVersion6, HasRequestRoutes: v >= FormatVersion6, HasPackedLegs: v >= FormatVersion6, HasInboundRewinds: v >= FormatVersion6,
 	}
 }

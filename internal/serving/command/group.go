@@ -357,9 +357,13 @@ func (e *execution) releaseLegs(group uint64, legs []heldLeg, heads []*outboundE
 	if len(progress.restoredLegs) > 0 {
 		encodedLegs, progress.restoredLegs = progress.restoredLegs, nil
 	}
+	// A repair's budget counts the bytes of the entries that it reads, so large legs are not packed.
+	isPacked := len(encodedLegs) <= maxCachedLegsSize && e.transaction.FormatVersion().GetFeatures().HasPackedLegs
 	for index := 0; index < len(legs) && err == nil; index++ {
 		if leg := &legs[index].Entry; heads[index] != nil {
-			leg.Legs = encodedLegs
+			if leg.Legs = encodedLegs; isPacked {
+				leg.Legs = leg.AppendPackedLegs(e.groupBuffers.packedLegs[:0], encodedLegs)
+			}
 			progress.credits = append(progress.credits, newAwaitedEntry(e.appendEntry(heads[index], leg), leg))
 		} else {
 			progress.setCreditToken(leg, gtid.Token{Shard: e.primary.Shard, GTID: e.gtid})
@@ -396,8 +400,9 @@ func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHel
 	progress, _, err := e.readGroup(entry.Group)
 	// Every destination had promised, whatever one that has lost its promise answers now.
 	progress.credits, progress.promises, progress.refusal = append(progress.credits, newAwaitedEntry(route, entry)), nil, legRefusal{}
-	progress.restoredLegs = entry.Legs
+	var unpackErr error
+	progress.restoredLegs, unpackErr = entry.UnpackLegs()
 	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
 	e.putGroup(entry.Group, progress)
-	return true, cmp.Or(err, e.deleteLegs(legs[index:index+1]))
+	return true, cmp.Or(err, unpackErr, e.deleteLegs(legs[index:index+1]))
 }

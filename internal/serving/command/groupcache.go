@@ -72,10 +72,10 @@ func (e *execution) evictGroup(group uint64) {
 // groupBuffers is the memory that the usual steps of groups reuse.
 type groupBuffers struct {
 	collector legCollector
-	// progress is that of readSettledGroup, and legs and encodedLegs are those of a release.
-	progress    groupProgress
-	legs        [4]heldLeg
-	encodedLegs [maxCachedLegsSize]byte
+	// progress is that of readSettledGroup, and legs, encodedLegs and packedLegs are those of a release.
+	progress                groupProgress
+	legs                    [4]heldLeg
+	encodedLegs, packedLegs [maxCachedLegsSize]byte
 	// currency is that of the last leg. It is replaced, and never changed.
 	currency []byte
 	// spares are evicted groups. Only the start of a group reuses one, and that transaction reads no other's legs.

@@ -10,8 +10,9 @@ import (
 
 // restoreLargeGroup debits some legs of such a group, and reports whether entry has to wait for a later call.
 func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reason) (isWaiting bool, err error) {
-	if len(entry.Legs) <= e.primary.getStepBudget() || reason == channel.ReasonMoved || e.primary.isForeign(entry.From) {
-		return false, nil
+	legs, err := entry.UnpackLegs()
+	if err != nil || len(legs) <= e.primary.getStepBudget() || reason == channel.ReasonMoved || e.primary.isForeign(entry.From) {
+		return false, err
 	}
 	progress, found, err := e.readGroup(entry.Group)
 	if err != nil || found && (len(progress.promises) != 1 || progress.promises[0].ID != channel.ID{}) {
@@ -25,7 +26,7 @@ func (e *execution) restoreLargeGroup(entry *channel.Entry, reason channel.Reaso
 		e.putElement(e.getGroupAgeKey(entry.Group, progress.debitedAt), nil)
 	}
 	count, index := &progress.promises[0].number, uint64(0)
-	for leg := range entry.Legs.List() {
+	for leg := range legs.List() {
 		if index++; index <= *count {
 			continue
 		}

@@ -32,15 +32,19 @@ func (e *execution) restoreGroup(entry *channel.Entry) error {
 	if _, found, err := e.readGroup(entry.Group); found || err != nil || len(entry.Legs) == 0 {
 		return err
 	}
+	legs, err := entry.UnpackLegs()
+	if err != nil {
+		return err
+	}
 	index := 0
-	for leg := range entry.Legs.List() {
+	for leg := range legs.List() {
 		if err := e.restoreLeg(entry.Group, index, leg); err != nil {
 			return err
 		}
 		index++
 	}
 	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
-	return e.holdLegs(entry.Group, nil, groupProgress{restoredLegs: entry.Legs})
+	return e.holdLegs(entry.Group, nil, groupProgress{restoredLegs: legs})
 }
 
 // restoreLeg debits leg and holds it at index in group, unless another request has, or may have, debited it without a refund.
