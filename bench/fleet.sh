@@ -1,19 +1,22 @@
 #!/usr/bin/env bash
 # Loads a fleet on separate machines through re-parents and the power loss of one zone, which returns after 8 s:
 #
-#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] [--all-replicas false]
-#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] [--all-replicas false] --host HOST --subnet PREFIX
-#            --start TIME [--seed 4] [--rate 40000] [--duration 60s] [-- flags of cascade bench]
+#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--server-binary BINARY] [--group-shards 4] [--all-replicas false]
+#   fleet.sh THE SAME OPTIONS --host HOST --subnet PREFIX --start TIME [--scenario churn] [--zone-loss true]
+#            [--seed 4] [--rate 40000] [--duration 60s] [-- flags of cascade bench]
 #
 # The first form prepares DIRECTORY. Copy it to every machine, and run the
 # second form there as root. LIST is comma-separated: three controllers, then groups of seven
 # machines. A group serves --group-shards shards: it has a load generator, five machines with a
 # voter of each shard, and one in region east with a relay and a reader of each.
 # With --all-replicas true a shard has 29 nodes: a group has an eighth machine, in region west, and each
-# distant machine has two relays and ten readers of each shard.
+# distant machine has two relays and ten readers of each shard. --server-binary is the build under test, if it is another one.
+# With --scenario many-shards, every generator pays from and to all shards, and writes DIRECTORY/report.json for cascade bench merge.
 source "$(dirname "$0")/common.sh"
 hosts=required dir=required binary=cascade group_shards=4 all_replicas=false host='' subnet='' start='' seed=4 rate=40000 duration=60s
+server_binary='' scenario=churn zone_loss=true
 parse_options "$@"
+server_binary=${server_binary:-$binary}
 IFS=, read -ra machines <<<"$hosts"
 controllers=("${machines[@]:0:3}") machines=("${machines[@]:3}") group_size=7 relay_count=1 reader_count=1
 [[ $all_replicas != true ]] || group_size=8 relay_count=2 reader_count=10
@@ -57,28 +60,33 @@ print_cluster_file() {
 prepare_directory() {
 	create_data_directory "$dir"
 	print_cluster_file >"$dir/cluster.yaml"
-	"$binary" init --dir "$dir" >/dev/null
+	"$server_binary" init --dir "$dir" >/dev/null
 }
 
 run_bench() {
-	exec "$binary" bench churn --switchovers 0 --faults 1 --fault-kinds zone-loss "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"
+	exec "$binary" bench "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"
 }
 
-# generate_load SHARDS also re-parents a node of those shards every second.
+# generate_load INDEX runs on the machine INDEX. In the scenario churn it also re-parents a node of its group every second.
 generate_load() {
-	local shard
-	wait_until "$binary" bootstrap --dir "$dir" --id fleet
-	for shard in ${1//,/ }; do wait_until "$binary" verify "$shard" --dir "$dir"; done
-	run_bench --shards "$1" --rate "$rate" "${extra_arguments[@]}"
+	local shards shard
+	shards=$(list_shards "$1")
+	wait_until "$server_binary" bootstrap --dir "$dir" --id fleet
+	for shard in ${shards//,/ }; do wait_until "$server_binary" verify "$shard" --dir "$dir"; done
+	[[ $scenario == many-shards ]] || run_bench "${fault_plan[@]}" --shards "$shards" --rate "$rate" "${extra_arguments[@]}"
+	run_bench many-shards --generators $((${#machines[@]} / group_size)) --generator-index $(($1 / group_size)) \
+		--report "$dir/report.json" --rate "$rate" "${extra_arguments[@]}"
 }
 
 # The lost zone is that of a random shard's primary.
 run_machine() {
-	local index
+	local index fault_plan=(churn --switchovers 0 --faults 0)
+	[[ $zone_loss != true ]] || fault_plan=(churn --switchovers 0 --faults 1 --fault-kinds zone-loss)
 	for ((index = 0; index < ${#machines[@]}; index += group_size)); do
-		[[ ${machines[index]} != "$host" ]] || generate_load "$(list_shards "$index")"
+		[[ ${machines[index]} != "$host" ]] || generate_load "$index"
 	done
-	run_bench --host "$host" --subnet "$subnet" --real-disks
+	[[ $zone_loss == true ]] || fault_plan=(steady)
+	run_bench "${fault_plan[@]}" --host "$host" --subnet "$subnet" --real-disks --binary "$server_binary"
 }
 
 if [[ -z $host ]]; then prepare_directory; else run_machine; fi
