@@ -3,7 +3,7 @@
 #
 #   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--server-binary BINARY] [--group-shards 4] [--all-replicas false]
 #   fleet.sh THE SAME OPTIONS --host HOST --subnet PREFIX --start TIME [--scenario churn] [--zone-loss true]
-#            [--seed 4] [--rate 40000] [--duration 60s] [-- flags of cascade bench]
+#            [--further-generators LIST] [--seed 4] [--rate 40000] [--duration 60s] [-- flags of cascade bench]
 #
 # The first form prepares DIRECTORY. Copy it to every machine, and run the
 # second form there as root. LIST is comma-separated: three controllers, then groups of seven
@@ -12,9 +12,10 @@
 # With --all-replicas true a shard has 29 nodes: a group has an eighth machine, in region west, and each
 # distant machine has two relays and ten readers of each shard. --server-binary is the build under test, if it is another one.
 # With --scenario many-shards, every generator pays from and to all shards, and writes DIRECTORY/report.json for cascade bench merge.
+# That load needs about four cores for each shard, so --further-generators names more machines for it.
 source "$(dirname "$0")/common.sh"
 hosts=required dir=required binary=cascade group_shards=4 all_replicas=false host='' subnet='' start='' seed=4 rate=40000 duration=60s
-server_binary='' scenario=churn zone_loss=true
+server_binary='' scenario=churn zone_loss=true further_generators=''
 parse_options "$@"
 server_binary=${server_binary:-$binary}
 IFS=, read -ra machines <<<"$hosts"
@@ -67,26 +68,27 @@ run_bench() {
 	exec "$binary" bench "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"
 }
 
-# generate_load INDEX runs on the machine INDEX. In the scenario churn it also re-parents a node of its group every second.
+# generate_load INDEX runs generator INDEX. In the scenario churn it loads the group INDEX, and re-parents one of its nodes every second.
 generate_load() {
 	local shards shard
-	shards=$(list_shards "$1")
+	shards=$(list_shards $(($1 * group_size % ${#machines[@]})))
 	wait_until "$server_binary" bootstrap --dir "$dir" --id fleet
 	for shard in ${shards//,/ }; do wait_until "$server_binary" verify "$shard" --dir "$dir"; done
-	[[ $scenario == many-shards ]] || run_bench "${fault_plan[@]}" --shards "$shards" --rate "$rate" "${extra_arguments[@]}"
-	run_bench many-shards --generators $((${#machines[@]} / group_size)) --generator-index $(($1 / group_size)) \
-		--report "$dir/report.json" --rate "$rate" "${extra_arguments[@]}"
+	[[ $scenario == many-shards ]] || run_bench churn --switchovers 0 "${faults[@]}" --shards "$shards" --rate "$rate" "${extra_arguments[@]}"
+	run_bench many-shards "${faults[@]}" --generators ${#generators[@]} --generator-index "$1" --report "$dir/report.json" --rate "$rate" "${extra_arguments[@]}"
 }
 
 # The lost zone is that of a random shard's primary.
 run_machine() {
-	local index fault_plan=(churn --switchovers 0 --faults 0)
-	[[ $zone_loss != true ]] || fault_plan=(churn --switchovers 0 --faults 1 --fault-kinds zone-loss)
-	for ((index = 0; index < ${#machines[@]}; index += group_size)); do
-		[[ ${machines[index]} != "$host" ]] || generate_load "$index"
+	local index faults=(--faults 0) plan=(steady) generators=() further
+	[[ $zone_loss != true ]] || { faults=(--faults 1 --fault-kinds zone-loss) && plan=(churn --switchovers 0 "${faults[@]}"); }
+	for ((index = 0; index < ${#machines[@]}; index += group_size)); do generators+=("${machines[index]}"); done
+	IFS=, read -ra further <<<"$further_generators"
+	generators+=("${further[@]}")
+	for index in "${!generators[@]}"; do
+		[[ ${generators[index]} != "$host" ]] || generate_load "$index"
 	done
-	[[ $zone_loss == true ]] || fault_plan=(steady)
-	run_bench "${fault_plan[@]}" --host "$host" --subnet "$subnet" --real-disks --binary "$server_binary"
+	run_bench "${plan[@]}" --host "$host" --subnet "$subnet" --real-disks --binary "$server_binary"
 }
 
 if [[ -z $host ]]; then prepare_directory; else run_machine; fi
