@@ -9,6 +9,7 @@ import (
 
 // Channels is what a server needs of delivery.Service.
 type Channels interface {
+	Schedule(job func())
 	Await(tickets []command.Ticket, onDone func())
 	MayOpenSoon(shard int) bool
 }

@@ -81,11 +81,13 @@ func (x *exchange) handleOutcomes() {
 		x.submittedAt = 0
 	}
 	if channels := x.pipeline.refuser.server.options.Channels; len(x.Tickets) > 0 && channels != nil {
-		if x.acceptsDeferred {
-			x.deferTickets(channels)
-		} else {
-			x.awaitTickets(channels)
-		}
+		channels.Schedule(func() { // This is too much work for the executor's goroutine.
+			if x.acceptsDeferred {
+				x.deferTickets(channels)
+			} else {
+				x.awaitTickets(channels)
+			}
+		})
 		return
 	}
 	if len(x.Failures) == 0 {
