@@ -203,6 +203,9 @@ func (r *Replica) TickInterval() time.Duration {
 	if r.getMaxRegionLag() > 0 {
 		return min(interval, tree.HedgeDelay) // Replies may wait for this node to find another parent.
 	}
+	if r.upstream.IsHeartbeatOverdue(r.clock.now) {
+		return min(interval, maxTickStep/2) // A late tick must count in full toward the parent's silence.
+	}
 	return interval
 }
 

@@ -51,12 +51,33 @@ func (u *Upstream) shouldSearch(now time.Duration, view UpstreamView) bool {
 		(len(s.purged) > 0 || s.isRedirected || view.HasHistory && (!view.IsVoter || now-s.startedAt >= ParentTimeout))
 }
 
+// shouldSkipRetry reports whether a relay or reader asks another node before it asks its
+// planned parent again. That has just been silent for ParentTimeout, and would cost as much once more.
+func (u *Upstream) shouldSkipRetry(now time.Duration, view UpstreamView) bool {
+	return !view.IsVoter && u.current != nil && u.current.Source == u.planned && u.current.isSilent(now) &&
+		len(u.search.tried) == 0 && u.search.failedPassCount == 0
+}
+
+// listSilentZone returns the nodes in the zone of a silent parent, which may have failed with it.
+func (u *Upstream) listSilentZone(now time.Duration, view UpstreamView) (ids []string) {
+	if u.current == nil || !u.current.isSilent(now) {
+		return nil
+	}
+	index := slices.IndexFunc(view.Peers, func(peer shard.Peer) bool { return peer.ID == u.current.Parent })
+	for _, peer := range view.Peers {
+		if index >= 0 && peer.Zone == view.Peers[index].Zone {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
 // continueSearch tries each other node once, and reports whether the pass has
 // shown that the next frame is purged. Nodes retain about the same log, so after
 // one has purged it, all others are asked at once: writes may be waiting for this node.
 func (u *Upstream) continueSearch(now time.Duration, view UpstreamView) (isPurged bool) {
 	s := &u.search
-	parents := view.rankParents(u.options.Random, s.slowParents...)
+	parents := view.rankParents(u.options.Random, append(u.listSilentZone(now, view), s.slowParents...)...)
 	if (s.needsPrimary || s.hasStalledParent && !view.IsVerified) && view.Primary != "" && view.Primary != view.Self.ID {
 		parents = slices.Insert(parents, 0, view.Primary)
 	}

@@ -69,7 +69,7 @@ func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot 
 	}
 	isOnPlan := u.current != nil && u.current.Source == u.planned && !u.current.isSilent(now)
 	isSearchDue := !isWorking && u.shouldSearch(now, view)
-	isSearchFirst := isSearchDue && (u.search.isNext || len(u.search.purged) > 0)
+	isSearchFirst := isSearchDue && (u.search.isNext || len(u.search.purged) > 0 || u.shouldSkipRetry(now, view))
 	switch {
 	case !isOnPlan && u.planned.Parent != "" && now >= u.retry.DueAt && !isSearchFirst:
 		u.openCandidateStream(now, u.planned)
@@ -89,6 +89,11 @@ func (u *Upstream) Advance(now time.Duration, view UpstreamView) (needsSnapshot 
 // IsWorking reports whether the current stream delivers frames, or the stamps of a primary.
 func (u *Upstream) IsWorking(now time.Duration) bool {
 	return u.current != nil && !u.current.isSilent(now) && now-u.current.progressAt < stallTimeout
+}
+
+// IsHeartbeatOverdue reports whether the current stream has been silent for longer than a live parent's would be.
+func (u *Upstream) IsHeartbeatOverdue(now time.Duration) bool {
+	return u.current != nil && now-u.current.heardAt > HeartbeatInterval
 }
 
 // Suspend replaces Advance while the node needs no parent.
