@@ -18,7 +18,7 @@ const (
 	// costPerStolenPercent is for the two round trips that an election adds to a commit.
 	costPerStolenPercent = 2 * delayPerStolenPercent
 	// Each active channel adds costPerChannel, up to maxChannelCost: both of its ends must find, confirm and refill it.
-	costPerChannel = 2 * time.Millisecond
+	costPerChannel = 5 * time.Millisecond
 	maxChannelCost = 100 * time.Millisecond
 )
 
@@ -32,8 +32,11 @@ func (e *Elector) estimateReplacementCost(service Service, leadership Leadership
 			stolenPercent = min(stolenPercent, f.Condition.StolenPercent)
 		}
 	}
-	channelCost := min(costPerChannel*time.Duration(service.ChannelCount), maxChannelCost)
-	return min(max(e.getContendedTimeout(waitPercent), costPerStolenPercent*time.Duration(stolenPercent), channelCost), e.timeouts.FailureTimeout)
+	return min(max(e.getContendedTimeout(waitPercent), costPerStolenPercent*time.Duration(stolenPercent), estimateChannelCost(service)), e.timeouts.FailureTimeout)
+}
+
+func estimateChannelCost(service Service) time.Duration {
+	return min(costPerChannel*time.Duration(service.ChannelCount), maxChannelCost)
 }
 
 // getContendedTimeout returns about how long an election takes among processes with waitPercent. The scheduler alone rarely silences one for longer.

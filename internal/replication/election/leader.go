@@ -78,13 +78,13 @@ func (e *Elector) tickLeader(v *View, elapsed, stalled time.Duration, service Se
 	}
 	isDelayed := wait > limit/2 || l.quorum.GetSilence() >= limit/HeartbeatsPerTimeout ||
 		v.hasRegionRule() && l.quorum.GetSilence() >= l.timeout/HeartbeatsPerTimeout
-	if (isDelayed || e.highestEpoch > v.PromisedEpoch || l.slowness.IsSuspected()) && l.ping.TryAcquire(v.Now, min(l.timeout/2, requestInterval)) || l.slowness.IsCommitOverdue() {
+	if (isDelayed || e.highestEpoch > v.PromisedEpoch || l.slowness.IsSuspected()) && l.ping.TryAcquire(v.Now, min(l.timeout/2, requestInterval)) || e.isCommitOverdue(v) {
 		e.pingMembers(v, actions)
 	}
 	if e.awaitsSlowWrites(v, leadership) {
 		l.slowWriteAt = v.Now
 	}
-	l.starvation.tick(elapsed, service.StolenPercent, leadership)
+	l.starvation.tick(elapsed, getExcessStolenPercent(service), leadership)
 	l.regionLinks.tick(v, &e.sentPings, actions)
 	l.regionReturn.tick(v, leadership, elapsed)
 	e.startStepDown(v, e.chooseStepDown(v, leadership, latency), actions)

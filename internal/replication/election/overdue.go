@@ -17,9 +17,14 @@ type overdueFrame struct {
 	expiresAt time.Duration
 }
 
+// isCommitOverdue is that of SlownessMonitor, once that one wait has lasted as long as a handover would interrupt the channels.
+func (e *Elector) isCommitOverdue(v *View) bool {
+	return e.leader.slowness.IsCommitOverdue() && e.leader.quorum.GetPendingWait(v.Now) >= estimateChannelCost(e.health.service)
+}
+
 // findOverdueFrame returns the last frame that this leader's links have had ample time to deliver, if its commits are overdue.
 func (e *Elector) findOverdueFrame(v *View) *gtid.GTID {
-	if !v.IsLeading || !e.leader.slowness.IsCommitOverdue() {
+	if !v.IsLeading || !e.isCommitOverdue(v) {
 		return nil
 	}
 	sequence := e.leader.quorum.uncommitted.GetIssuedBy(v.Now - e.getLatencyLimit(v)/2)

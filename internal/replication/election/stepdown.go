@@ -72,7 +72,7 @@ func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Du
 		decision = stepDown{reason: reasonStarved, target: voterOnBetterHost}
 	case l.slowness.IsDue(e.getLatencyLimit(v)):
 		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency, func(Follower) bool { return true }), latency: latency}
-	case l.slowness.IsCommitOverdue():
+	case e.isCommitOverdue(v):
 		decision = stepDown{reason: reasonSlow, target: e.chooseVoterForOverdueCommit(v, leadership, latency), latency: latency}
 	case l.regionReturn.isDue(v):
 		decision = stepDown{reason: reasonOutsideRegion, target: e.chooseReturnTarget(v, leadership)}

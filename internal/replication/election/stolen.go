@@ -24,6 +24,12 @@ func IsStarvedBeside(stolenPercent, otherPercent int) bool {
 	return stolenPercent >= 2*otherPercent+stolenPercentMargin
 }
 
+// getExcessStolenPercent returns the StolenPercent that counts toward a handover. With many channels, the margin
+// rises to a point for each millisecond that they add to it, so that only a host which makes payments late is left.
+func getExcessStolenPercent(service Service) int {
+	return service.StolenPercent - max(int(estimateChannelCost(service).Milliseconds())-stolenPercentMargin, 0)
+}
+
 // starvationMonitor measures for how long a primary has had a possible successor on a better host.
 type starvationMonitor struct{ tenure, duration time.Duration }
 
@@ -48,7 +54,7 @@ func (e *Elector) chooseVoterOnBetterHost(v *View, leadership Leadership) string
 		return ""
 	}
 	successors := e.rankFollowers(v, leadership, func(f Follower) bool {
-		return hasBetterHost(f, e.health.service.StolenPercent) && f.Member.Region == v.Self.Region &&
+		return hasBetterHost(f, getExcessStolenPercent(e.health.service)) && f.Member.Region == v.Self.Region &&
 			f.Penalty == PenaltyNone && !f.Condition.IsCold && checkSuccessor(v, leadership, f.Member.ID) == nil
 	})
 	if len(successors) == 0 || successors[0].IsBehind || !successors[0].IsMember {

@@ -98,10 +98,42 @@ func TestPrimaryWithManyChannelsOutlastsBriefDelays(t *testing.T) {
 	}, useOnlyVoters, useSteadyLoad)
 }
 
+func TestPrimaryWithManyChannelsLeavesOnlySeverelyStarvedHost(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.setChannelCount(63)
+		s.primary.service.StolenPercent = 90
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(6 * time.Second) })
+		s.primary.service.StolenPercent = 110
+		s.runFor(3 * time.Second)
+		s.expect(s.getPrimary() != s.primary, "another voter leads")
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+func TestPrimaryWithManyChannelsOutlastsOneLateCommit(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.setChannelCount(15)
+		s.runFor(2 * time.Second)
+		s.expectNoEvent(shard.EventEstablished, func() {
+			var restores []func()
+			for _, c := range s.primary.process.downstreams {
+				cursor := c.shipper.Cursor
+				c.shipper.Cursor, restores = stalledCursor{}, append(restores, func() { c.shipper.Cursor = cursor })
+			}
+			s.runFor(60 * time.Millisecond)
+			for _, restore := range restores {
+				restore()
+			}
+			s.runFor(time.Second)
+		})
+	}, useOnlyVoters, useSteadyLoad)
+}
+
 func TestFewChannelsDelayNoFailover(t *testing.T) {
 	t.Parallel()
 	runScenario(t, func(s *scenario) {
-		s.setChannelCount(7)
+		s.setChannelCount(3)
 		s.primary.powerOffIndefinitely()
 		s.expectWriteWithin(35 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
