@@ -75,7 +75,7 @@ func (c *Campaign) ChooseLog(now time.Duration, candidate durability.Member, isV
 		return Ballot{}, VerdictLacksVotes
 	}
 	// No primary has verified the log of a restarted voter, so it is used only if the others do not suffice.
-	if verified, found := trusted.Filter(func(vote Ballot) bool { return !vote.IsRestarted }).FindWinningLog(); found {
+	if verified, found := trusted.Filter(hasVerifiedLog).FindWinningLog(); found {
 		return verified, VerdictWon
 	}
 	if !isComplete && now < c.lackedVotesAt+unverifiedVoteWait {
@@ -88,10 +88,12 @@ func (c *Campaign) ChooseLog(now time.Duration, candidate durability.Member, isV
 	return best, VerdictWon
 }
 
+func hasVerifiedLog(vote Ballot) bool { return !vote.IsRestarted }
+
 // ChoosePrefix returns a log that wins without the vote of source, if that is a prefix of source's under the same configuration,
 // and no log concerned is unverified. Any log between the two is then one that candidate might have had when it voted (F5).
 func (c *Campaign) ChoosePrefix(candidate, source string) (Ballot, bool) {
-	votes := c.Comparison.ListTrusted(c.Votes).Filter(func(vote Ballot) bool { return !vote.IsRestarted })
+	votes := c.Comparison.ListTrusted(c.Votes).Filter(hasVerifiedLog)
 	_, hasOwnVote := votes.Find(candidate)
 	longest, hasSourceVote := votes.Find(source)
 	votes.Remove(source)
