@@ -20,6 +20,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Heartbeats and capacity at saturation](overload.md)
 - [One process for each member](one-process-per-member.md)
 - [Timeouts that a slow quorum can meet](slow-quorum.md)
+- [Timeouts that follow the cost of a change of primary](replacement-cost.md)
 - [Failover timeouts that follow the successors' health](failover-timeouts.md)
 - [Splitting a shard by forking its log](split.md)
 - [Forced failovers around a fork](failovers-around-forks.md)

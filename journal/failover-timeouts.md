@@ -135,7 +135,7 @@ milliseconds where the first would just have committed. A scenario with that spl
 The next gray run had a gap of 215 ms at 10% loss, with 7,850 late payments. The candidate's first winning votes included the old primary's, so it chose that log, which is always the longest, and began to copy it over the lossy link.
 It gave up after 160 ms, although by then it had all five votes, and any three others would have won without those uncommitted frames. The next candidate needed 9 ms. The 160 ms above ended in the same copy, so the split was only half of that cause.
 
-**This is open**, and `TestCandidateCopiesNoLogOverBadLinkOfOldPrimary` shows it. Neither design below is built, since both change how an election chooses its log, and no time was left to check that.
+`TestCandidateCopiesNoLogOverBadLinkOfOldPrimary` shows it. Both designs below change how an election chooses its log. [The second was built later](bugs/copy-over-the-old-primarys-link.md).
 
 | design | cost |
 |---|---|

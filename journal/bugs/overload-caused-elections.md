@@ -6,4 +6,4 @@
   Neither rule knew of channels. The controller also moved primaries onto starved hosts, from which they handed over again.
 - **Fix:** A primary keeps its role through any delay that is shorter than [the cost of replacing it](../replacement-cost.md). A channel's backlog is a bulk load, and the controller avoids starved hosts.
 - **Test:** `TestSaturatedVotersKeepTheirPrimary`, `TestPrimaryWithManyChannelsOutlastsBriefDelays`, `TestEquallyStarvedHostsKeepTheirPrimaryThroughBriefStalls` and `TestRebalancerMovesNoPrimaryToStarvedHost`.
-- **Cost:** A silent failure is noticed after 100 ms in place of 15 on a shard with 50 active channels, and after up to 300 ms on overloaded machines. Nothing changes for up to 8 shards on healthy machines.
+- **Cost:** A silent failure is noticed after 100 ms in place of 15 on a shard with 20 active channels, and after up to 300 ms on overloaded machines. Nothing changes for up to 4 shards on healthy machines.

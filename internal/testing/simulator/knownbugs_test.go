@@ -44,6 +44,16 @@ func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
 }
 
+func TestFailureDuringBulkLoadCostsNoLongTimeout(t *testing.T) {
+	t.Parallel()
+	runFailingScenario(t, "scenario", func(s *scenario) {
+		s.primary.service.HasBulkLoad = true
+		s.runFor(time.Second)
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(100 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
+
 // The configuration has three voters, of which one is 35 ms away, and fsyncs of 10 ms. The primary asks for a failover in about one timing of
 // 1,000, without a fault. The test searches for one, since any change of the simulator's random draws moves it.
 func TestPrimaryWithOneNearbyVoterKeepsItsRoleWithoutFault(t *testing.T) {
