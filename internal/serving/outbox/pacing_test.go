@@ -33,14 +33,19 @@ func (p *pacedPrimary) Send(delivery channel.Delivery) {
 	p.receipts = append(p.receipts, channel.Receipt{Header: delivery.Header, Applied: applied})
 }
 
-// commitFrame adds one entry of one byte to each channel, and returns the most entries that a channel has not delivered.
-func (p *pacedPrimary) commitFrame() (backlogCount uint64) {
+// addEntries commits a frame with one entry of one byte for each channel.
+func (p *pacedPrimary) addEntries() {
 	var entries []channel.Queued
 	p.frameCount++
 	for destination := 1; destination < len(p.channels); destination++ {
 		entries = append(entries, channel.Queued{Destination: destination, Position: channel.Position{Number: uint64(p.frameCount)}, Encoded: []byte{byte(channel.KindCredit)}})
 	}
-	if p.HandleEntries(entries); p.frameCount%3 == 0 {
+	p.HandleEntries(entries)
+}
+
+// commitFrame returns the most entries that a channel has not delivered afterwards.
+func (p *pacedPrimary) commitFrame() (backlogCount uint64) {
+	if p.addEntries(); p.frameCount%3 == 0 {
 		p.Tick(time.Duration(p.frameCount/3) * TickInterval)
 	}
 	return p.answerDeliveries()
