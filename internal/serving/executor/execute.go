@@ -79,6 +79,9 @@ func (p *pipeline) hasCapacity(maxOverlaySize int) bool {
 func (p *pipeline) executeGroup(group *Group) bool {
 	if len(p.open.groups) == 0 {
 		p.open.first = p.last + 1
+	}
+	if !p.open.hasRequest && !group.isChannelCall() {
+		p.open.hasRequest = true
 		p.metrics.queueDuration.Observe(p.now.Sub(group.submittedAt).Seconds())
 	}
 	p.open.groups = append(p.open.groups, group)

@@ -73,6 +73,8 @@ type pipeline struct {
 // batch is groups that were executed together, and complete together.
 type batch struct {
 	groups []*Group
+	// hasRequest is set once a group is no channel call.
+	hasRequest bool
 	// The batch saw the state up to sequence first-1, and wrote up to last.
 	first, last gtid.Sequence
 	// stateEnd must commit before the replies are sent. It is last, without any control frames at the end.
