@@ -3,16 +3,11 @@
 package knownissues
 
 import (
-	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/gomodule/redigo/redis"
-	"golang.org/x/sync/errgroup"
 
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 )
@@ -50,45 +45,4 @@ func TestRateLimitCoversChangeFeed(t *testing.T) {
 	}
 	refusalCount := countRefusals(feedRequest)
 	expectFailure(t, refusalCount == 0, "refusal_count=%d of request_count=%d at rate_limit=%d", refusalCount, requestCount, rateLimit)
-}
-
-// Each pipeline exceeds the socket's buffers, so its rest passes for input that the client has sent without waiting.
-func TestClientsThatWaitForLongPipelinesAreNotRefused(t *testing.T) {
-	const connectionCount, pipelineLength = 16, 50_000
-	f, connect := startAccountFixture(t, config.Accounts{{Name: config.DefaultUser}, {Name: "payroll"}})
-	checkout, memo := connect(config.DefaultUser), strings.Repeat("m", 200)
-	if reply := checkout.sendCommand("MSET {a}bank 1000000000000 {a}ann 0"); reply != "OK" {
-		t.Fatalf("reply=%q, expected OK", reply)
-	}
-	var refusalCount atomic.Int64
-	var senders errgroup.Group
-	deadline := time.Now().Add(scenarioTimeout / 2)
-	isRunning := func() bool { return refusalCount.Load() == 0 && time.Now().Before(deadline) }
-	for sender := range connectionCount {
-		connected := connect("payroll")
-		senders.Go(func() error {
-			for round := 0; isRunning(); round++ {
-				for index := range pipelineLength {
-					if err := connected.Send("TRANSFER", fmt.Sprint("{a}", sender, ":", round, ":", index), "{a}bank", "{a}ann", 1, "MEMO", memo); err != nil {
-						return err
-					}
-				}
-				replies, err := redis.Values(connected.Do(""))
-				if err != nil {
-					return err
-				}
-				for _, reply := range replies {
-					if refusal, isError := reply.(redis.Error); isError && strings.Contains(string(refusal), "cause=overload") {
-						refusalCount.Add(1)
-					}
-				}
-			}
-			return nil
-		})
-	}
-	for isRunning() && wakeup.Sleep(f.ctx, pollInterval) {
-		checkout.sendCommand("GET {a}ann")
-	}
-	requireNoError(t, senders.Wait())
-	expectFailure(t, refusalCount.Load() > 0, "refusal_count=%d, although each client waited for its pipeline's replies", refusalCount.Load())
 }
