@@ -23,13 +23,22 @@ func (c *controller) newSplitPlanner(ctx context.Context, spares []planner.Spare
 	return planner.NewSplitPlanner(view, c.Cluster.ShardCount), every, nil
 }
 
+// pollUnlistedSpares polls the spare nodes, except assigned members of shards. Any other may have been released since its last poll.
+func (c *controller) pollUnlistedSpares(ctx context.Context, shards fleet) []planner.Spare {
+	isMember := make(map[string]bool)
+	for _, shard := range shards {
+		for id := range shard.Layout.Nodes {
+			isMember[id] = true
+		}
+	}
+	return c.pollSpares(ctx, func(_ int, spare planner.Spare) bool { return spare.Status.Assignment == nil || !isMember[spare.Node.ID] })
+}
+
 // planSplits fills in the step of each of shards, or refuses all.
 func (c *controller) planSplits(ctx context.Context, request adminapi.Request, steps []adminapi.Step, shards []planner.Shard) error {
 	var spares []planner.Spare
 	var polls sync.WaitGroup
-	polls.Go(func() {
-		spares = c.pollSpares(ctx, func(_ int, spare planner.Spare) bool { return spare.Status.Assignment == nil })
-	})
+	polls.Go(func() { spares = c.pollUnlistedSpares(ctx, c.fleet.getEvery()) })
 	sources := make(fleet)
 	for _, source := range shards {
 		sources[source.ID] = source.Shard
