@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
@@ -104,7 +106,7 @@ func (c *mixedCluster) prepareCaptures(count, remoteCount int) []any {
 func TestStuckChannelsResumeAfterRollingUpgrade(t *testing.T) {
 	const largePaymentCount = 48
 	c := startChannelCluster(t)
-	c.expectReply(0, "", "SETNX", "{ann}large", strings.Repeat("x", 8_000_000))
+	c.expectReply(0, "0", "SETNX", "{ann}large", strings.Repeat("x", 8_000_000)) // It is repeated until the key exists.
 	c.expectReply(0, "8000000", "STRLEN", "{ann}large")
 	c.expectReply(1, "[ok", "TRANSFER", "{bob}first", "{bob}", "{ann}", 1)
 	payLargeValue := func(index int) []any { return []any{"TRANSFER", fmt.Sprint("{bob}p", index), "{bob}", "{ann}large", 1} }
@@ -139,6 +141,14 @@ func TestLargeGroupOfReleaseIsRepaired(t *testing.T) {
 	c.expectReply(0, "[ok", captures...)
 	c.restartOnThisBuild()
 	requireNoError(t, c.Kill(c.listNodes(0, "home")...))
+	c.waitForShard(func(status adminapi.ShardStatus) bool { // The restarted controllers answer, and the readers have opened their logs.
+		return !slices.ContainsFunc(c.listNodes(0, "east"), func(id string) bool {
+			node, _ := status.FindNode(id)
+			return node.GTIDSet.Last().Sequence == 0
+		})
+	})
+	_, err := c.WaitForPrimary(c.ctx, 1)
+	requireNoError(t, err)
 	c.runCommand(c.current, "force-failover", "0", "--accept-data-loss", "--confirm-stopped", "home")
 	c.expectFailure("lost their debit", c.current, "reconcile")
 	c.runCommand(c.current, "reconcile", "--repair")
