@@ -31,7 +31,9 @@ func (c *controller) pollUnlistedSpares(ctx context.Context, shards fleet) []pla
 			isMember[id] = true
 		}
 	}
-	return c.pollSpares(ctx, func(_ int, spare planner.Spare) bool { return spare.Status.Assignment == nil || !isMember[spare.Node.ID] })
+	return c.pollSpares(ctx, func(_ int, spare planner.Spare) bool {
+		return spare.Status.Assignment == nil || !isMember[spare.Node.ID]
+	})
 }
 
 // planSplits fills in the step of each of shards, or refuses all.
