@@ -37,16 +37,17 @@ func (s Shard) checkRestoreTargets() error {
 }
 
 // checkEmptySource refuses to start a shard empty while a voter is unreachable, since only the voters have data after a restore.
-// Nor does a request for all shards start one empty: the restore may have omitted it.
+// Nor does a request for all shards start one whose nodes have never read its record: a restore may have omitted it.
 func (s Shard) checkEmptySource(request adminapi.Request) error {
 	nodes := s.Layout.ListNodes()
 	unreachable := s.selectNodes(func(node topology.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable })
 	hasSource := slices.ContainsFunc(nodes, func(node topology.NodeSpec) bool { return s.hasUsableLog(node.ID) })
+	hasReadRecord := func(node topology.NodeSpec) bool { return s.Health[node.ID].Status.Durable.StoreID != "" }
 	switch {
 	case !hasSource || slices.ContainsFunc(nodes, s.hasUsableData):
 	case len(unreachable) > 0:
 		return fmt.Errorf("every reachable node is empty, and voters=%v are unreachable; start them, even if their data is lost", listIDs(unreachable))
-	case request.Kind != adminapi.KindForceFailover:
+	case request.Kind != adminapi.KindForceFailover && !slices.ContainsFunc(nodes, hasReadRecord):
 		return fmt.Errorf("every reachable node is empty; restore the shard on its voters, or start it without data with `cascade force-failover %d --accept-data-loss`", s.ID)
 	}
 	return nil

@@ -54,4 +54,8 @@ func TestOnlyForcedFailoverStartsShardEmpty(t *testing.T) {
 			t.Errorf("kind=%s has error=%v, expected is_refused=%t", kind, err, isRefused)
 		}
 	}
+	created := changeHealth(omitted, "v1", func(health *Health) { health.Status.Durable.StoreID = "lost" })
+	if _, err := PlanRecovery(confirmedRequest, created, nil); err != nil {
+		t.Errorf("a shard whose store was lost before its first election has error=%v", err)
+	}
 }
