@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/disk/storage"
@@ -29,24 +30,15 @@ func (e *Executor) SubmitCall(stream *Stream, call *command.Call, onComplete fun
 		}))
 		return
 	}
-	group := &Group{Stream: stream}
-	group.Memory.Account = ownBudget.NewAccount()
-	group.OnComplete = func() {
-		group.Memory.Resize(0)
-		switch reply := group.Replies.Buffer; {
-		case len(group.Failures) > 0:
-			failure := group.Failures[0]
-			if failure.Reason == ReasonOtherPrimary {
-				stream.EndSuspension()
-			}
-			onComplete(cmp.Or(failure.Err, fmt.Errorf("shard=%d has not committed it: reason=%s", e.settings.Shard, cmp.Or(failure.Reason, "uncertain"))))
-		case len(reply) > 0 && reply[0] == '-':
-			onComplete(errors.New(string(reply[1:])))
-		default:
-			onComplete(nil)
-		}
+	own, isReused := unusedOwnGroups.Get().(*ownGroup)
+	if !isReused {
+		own = new(ownGroup)
+		own.Memory.Account, own.OnComplete = ownBudget.NewAccount(), own.complete
 	}
-	if _, err := e.Add(group, call); err != nil {
+	own.Stream, own.shard, own.onComplete = stream, e.settings.Shard, onComplete
+	group := &own.Group
+	var err error
+	if own.spare, err = e.Add(group, call); err != nil {
 		onComplete(err)
 		return
 	}
@@ -55,6 +47,37 @@ func (e *Executor) SubmitCall(stream *Stream, call *command.Call, onComplete fun
 	}
 	stream.BeginBurst()
 	e.Submit(group)
+}
+
+// ownGroup is the group of one call of SubmitCall. Many channels make more such groups than clients do, so they are reused.
+type ownGroup struct {
+	Group
+	shard int
+	// spare takes the place of the call, which its owner keeps.
+	spare      *command.Call
+	onComplete func(error)
+}
+
+var unusedOwnGroups sync.Pool
+
+func (group *ownGroup) complete() {
+	onComplete := group.onComplete
+	group.Memory.Resize(0)
+	switch reply := group.Replies.Buffer; {
+	case len(group.Failures) > 0:
+		failure := group.Failures[0]
+		if failure.Reason == ReasonOtherPrimary {
+			group.Stream.EndSuspension()
+		}
+		onComplete(cmp.Or(failure.Err, fmt.Errorf("shard=%d has not committed it: reason=%s", group.shard, cmp.Or(failure.Reason, "uncertain"))))
+	case len(reply) > 0 && reply[0] == '-':
+		onComplete(errors.New(string(reply[1:])))
+	default:
+		group.requests[0].call, group.Stream, group.onComplete = group.spare, nil, nil
+		group.Reset()
+		unusedOwnGroups.Put(group)
+		onComplete(nil)
+	}
 }
 
 // ExecuteCall is SubmitCall that waits for the result. After an error the call may still commit.
