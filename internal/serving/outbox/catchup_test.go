@@ -84,19 +84,26 @@ func TestSettlementDoesNotWaitForTheCommitOfAnEarlierOne(t *testing.T) {
 }
 
 func TestSlowDestinationGetsFewerDeliveries(t *testing.T) {
-	const tickCount, paymentsPerTick = 10, 5
+	const tickCount, paymentsPerTick = 40, 2
 	c := newCluster(t)
+	c.expect("TRANSFER {0}fast {0}a {1}a 1", "*3 ok @0 @1")
 	deliveryCount := 0
-	c.receiptDelay, c.isLost = time.Second, func(delivery channel.Delivery) bool {
+	c.receiptDelay, c.isLost = tickCount*outbox.TickInterval, func(delivery channel.Delivery) bool {
 		deliveryCount += min(len(delivery.Entries), 1)
 		return false
 	}
-	for index := range tickCount * paymentsPerTick {
-		if c.debit("TRANSFER {0}p%d {0}a {1}a 1", index); index%paymentsPerTick == paymentsPerTick-1 {
-			c.run(outbox.TickInterval)
+	// The first receipts arrive in the second round.
+	for round, maxDeliveryCount := range []int{tickCount + 3, tickCount / 4} {
+		deliveryCount = 0
+		for index := range tickCount * paymentsPerTick {
+			if c.debit("TRANSFER {0}p%d-%d {0}a {1}a 1 MINBALANCE -999", round, index); index%paymentsPerTick == paymentsPerTick-1 {
+				c.run(outbox.TickInterval)
+			}
+		}
+		if deliveryCount > maxDeliveryCount {
+			t.Errorf("round=%d has delivery_count=%d, expected at most %d", round, deliveryCount, maxDeliveryCount)
 		}
 	}
-	if c.expect("GET {1}a", "150"); deliveryCount > tickCount+3 {
-		t.Errorf("delivery_count=%d in tick_count=%d, expected at most 3 more", deliveryCount, tickCount)
-	}
+	c.run(5 * outbox.TickInterval)
+	c.expect("GET {1}a", "261")
 }

@@ -22,8 +22,9 @@ const (
 	settlementDelay = 50 * time.Millisecond
 	// A receipt does not wait for the commit of an earlier one's settlement, unless maxSettlementCount are in progress.
 	maxSettlementCount = 4
-	// While maxEagerFlightCount deliveries are unanswered, fewer than minEagerEntryCount entries wait for
-	// a receipt or a tick. A destination that becomes slow thus gets fewer deliveries, which cost it less.
+	// While maxEagerFlightCount deliveries are unanswered, fewer than minEagerEntryCount entries wait for a receipt, or for
+	// a part of the receipts' excess delay, up to maxSendDelay. A destination that becomes slow thus gets fewer deliveries, which cost it less.
+	maxSendDelay        = 40 * time.Millisecond
 	maxEagerFlightCount = 3
 	minEagerEntryCount  = 32
 )
@@ -218,7 +219,8 @@ func (s *sender) advance() {
 }
 
 func (s *sender) hasEntriesToSend() bool {
-	if s.window.countFlights() >= maxEagerFlightCount && len(s.queue)-s.sentCount < minEagerEntryCount && s.sentAt == s.dispatcher.now {
+	if s.window.countFlights() >= maxEagerFlightCount && len(s.queue)-s.sentCount < minEagerEntryCount &&
+		s.dispatcher.now-s.sentAt <= min(s.window.excessDelay/(2*maxEagerFlightCount), maxSendDelay) {
 		return false
 	}
 	return s.sentCount < min(len(s.queue), s.window.maxEntryCount)

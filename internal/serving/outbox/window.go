@@ -31,9 +31,13 @@ type window struct {
 	// maxEntryCount bounds the entries in flight.
 	maxEntryCount      int
 	timeout, timeoutAt time.Duration
+	// minDelay is the shortest delay of a receipt, and excessDelay what the last one has taken beyond it.
+	minDelay, excessDelay time.Duration
 }
 
-func newWindow() window { return window{maxEntryCount: maxWindowSize, timeout: minReceiptTimeout} }
+func newWindow() window {
+	return window{maxEntryCount: maxWindowSize, timeout: minReceiptTimeout, minDelay: maxReceiptTimeout}
+}
 
 func (w *window) isEmpty() bool { return len(w.flights) == w.abandonedCount }
 
@@ -73,6 +77,8 @@ func (w *window) removeFlightsUpTo(answered flight, now time.Duration) {
 	w.flights, w.abandonedCount = slices.Delete(w.flights, 0, count), max(w.abandonedCount-count, 0)
 	w.timeout = min(max(2*(now-answered.sentAt), minReceiptTimeout), maxReceiptTimeout)
 	w.timeoutAt = now + w.timeout
+	w.minDelay = min(w.minDelay, now-answered.sentAt)
+	w.excessDelay = now - answered.sentAt - w.minDelay
 }
 
 // shrink follows a delivery of which the destination has decided only decidedCount entries. It reads the payees of all that it gets.
