@@ -24,7 +24,15 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 	for index := range requests {
 		requests[index].addCommand(buildCommand(index))
 	}
-	c.executeUntil(ctx, deadline, requests)
+	if limiter := c.findCreditLimiter(requests, buildCommand); limiter == nil {
+		c.executeUntil(ctx, deadline, requests)
+	} else if limiter.tryBegin(sentAt) {
+		defer limiter.end(&requests[0], sentAt)
+		c.executeUntil(ctx, deadline, requests)
+		limiter.endFirstAttempt()
+	} else {
+		requests[0].reply = wrapError(routing.DecodeReply(saturatedPayeeReply))
+	}
 	var pendingIndexes []int
 	for index := range requests {
 		if requests[index].isPending() {
