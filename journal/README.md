@@ -49,6 +49,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Large requests beside payments](large-requests.md)
 - [Keeping bursts away from payments and heartbeats](client-isolation.md)
 - [A fair share for each account](fair-shares.md)
+- [Overload among shards that pay each other](accepted-work-first.md)
 - [Bounding the memory of clients](client-memory.md)
 
 ## Distant regions

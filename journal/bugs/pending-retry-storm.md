@@ -5,7 +5,7 @@
 **Cause.** The client repeated each pending payment every 100 ms, and a stalled channel answers at once.
 
 **Fix.** The interval is half of the payment's age, from 100 ms to 5 s, with jitter. A payment is sent about 30 times in 60 s, instead of 600.
-One probe for each pair of shards would send less, but an `ATOMIC` can have many destinations, which the client does not parse.
+A later change [probes each stalled shard](../accepted-work-first.md#2-pending-payments-polled) instead, which sends far less.
 
 **Test.** `TestPendingPaymentBacksOff`.
 
