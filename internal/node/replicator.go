@@ -35,7 +35,7 @@ func (r *ReplicaRuntime) propose(header frame.Header, first gtid.Sequence, paylo
 		header.Time = r.host.shardClock.ReadHybrid()
 		proposed := frame.Build(last, header, payload)
 		propose := (*protocol.Replica).Propose
-		if header.Count == 1 && command.IsLedgerClockWrite(payload) {
+		if header.Kind == frame.KindTransactions && command.IsBookkeeping(payload) {
 			propose = (*protocol.Replica).ProposePeriodic
 		}
 		r.step(func(replica *protocol.Replica) { err = propose(replica, proposed) })

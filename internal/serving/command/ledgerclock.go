@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"math"
 	"time"
 
@@ -167,12 +166,6 @@ func (e *execution) getLineTime() int64 {
 // MayHaveAccounts reports whether AdvanceLedgerClock may have something to write.
 func (i *Interpreter) MayHaveAccounts() bool {
 	return i.state.ledgerClock.isStored || !i.state.ledgerClock.isLoaded
-}
-
-// IsLedgerClockWrite reports whether payload starts with a write of the clock, as each of AdvanceLedgerClock does.
-func IsLedgerClockWrite(payload []byte) bool {
-	writes := writeset.NewIterator(payload)
-	return writes.Next() && writes.Kind == writeset.PutElement && bytes.Equal(writes.Key, ledgerClockKey)
 }
 
 // HasMonotonicHolds reports whether the last AdvanceLedgerClock has written a horizon that needs no clock of another voter.
