@@ -14,7 +14,7 @@ import (
 
 const returnCommandLine = "force-failover 0 --accept-data-loss --confirm-stopped east"
 
-// loseLaterHistory makes both shards lose the payments lost, and settle later under their numbers. Only the old voters of shard 0 then run, which have lost.
+// loseLaterHistory makes both shards lose the payments lost, and settle later under their numbers. Of shard 0, only the old voters then run.
 func (l *twoShardLedger) loseLaterHistory() (lost, later []client.Payment) {
 	l.pay(buildPayments(1)...)
 	l.run("reconcile") // It waits for the settlements.

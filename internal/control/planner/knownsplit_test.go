@@ -28,6 +28,16 @@ func TestReturningChildOfCanceledSplitTakesNoSlots(t *testing.T) {
 	knownissuetest.ExpectFailure(t, len(forks) == 1, "the next recovery imposes forks=%+v", forks)
 }
 
+// The only survivor was down throughout the split. The child's node in its zone answers, but has an empty disk and so no shard.
+func TestRecoveryNoticesSplitWhoseSpareNodeWasErased(t *testing.T) {
+	view := newReadySplit(t)
+	source := loseStore(setCondition(loseRegions(view.Source, "home", "east", "west"), Stable, "east-relay1"))
+	source = changeHealth(source, "east-relay1", func(health *Health) { health.Status.RoutedSplits = nil })
+	source.UnreachableSpares = view.Child.selectNodes(func(node topology.NodeSpec) bool { return node.Zone != source.Layout.Nodes["east-relay1"].Zone })
+	_, err := NewForkView([]Shard{source}, 1).ImposeLostSplits().DescribeSplitsOf(source, confirmedRequest)
+	knownissuetest.ExpectFailure(t, err == nil, "the source takes all slots, with error=%v", err)
+}
+
 func TestSpareWithFullDiskIsWithdrawn(t *testing.T) {
 	view := applyReplacements(advanceTime(newSpareView([]Shard{loseNodes(newShard(0), "v5")}, 1, "c", "c2"), time.Minute))
 	view.Shards[0] = changeHealth(setCondition(view.Shards[0], Stable, "c-1"), "c-1", func(health *Health) {
