@@ -22,6 +22,9 @@ type activeMemtable struct {
 	startTime time.Time
 	// pending is the batch of writes whose table positions are being prefetched.
 	pending []pendingWrite
+	// putCount elements were put, of which probeCount were sent to probes.
+	putCount, probeCount int
+	probes               chan<- absenceProbe
 }
 
 type pendingWrite struct {
@@ -90,7 +93,9 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 		case writeset.EndTransaction:
 		case writeset.PutElement, writeset.DeleteElement, writeset.DeleteElementRange:
 			hasElements = true
-			a.ensureElements().applyWrite(&write)
+			if a.ensureElements().applyWrite(&write); write.Kind == writeset.PutElement {
+				a.samplePut(write.Key)
+			}
 		case writeset.Stage, writeset.ApplyStaged:
 			hasElements = true
 			a.ensureElements().applyStaging(&write)
@@ -225,6 +230,7 @@ func (e *Engine) startMemtable(payloadSize int) memtableView {
 		sizeLimit: tuning.memtableSize - rand.N(tuning.memtableSize/4),
 		startTime: time.Now(),
 		pending:   e.active.pending,
+		probes:    e.absenceProbes,
 	}
 	e.flushTimer.Reset(tuning.flushInterval - rand.N(tuning.flushInterval/2))
 	return memtableView{table: e.active.table}

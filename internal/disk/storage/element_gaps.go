@@ -81,7 +81,5 @@ func (e *Engine) coverGap(table *memtable, gap elementRange) {
 		}
 	}
 	overlay.deleteRange(gap)
-	next := *e.current.Load()
-	next.active.elements = overlay.clone()
-	e.current.Store(&next)
+	e.publishElements()
 }

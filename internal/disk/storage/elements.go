@@ -37,7 +37,9 @@ type elementOverlay struct {
 	points *btree.BTreeG[elementPoint]
 	// deletedRanges are disjoint, and hide only the layers below.
 	deletedRanges *btree.BTreeG[elementRange]
-	memorySize    int
+	// absentRanges are disjoint, and the layers below have no element in them.
+	absentRanges *btree.BTreeG[elementRange]
+	memorySize   int
 }
 
 type elementPoint struct {
@@ -51,25 +53,39 @@ func newElementOverlay() *elementOverlay {
 	return &elementOverlay{
 		points:        btree.NewBTreeGOptions(func(a, b elementPoint) bool { return a.key < b.key }, options),
 		deletedRanges: btree.NewBTreeGOptions(func(a, b elementRange) bool { return a.end < b.end }, options),
+		absentRanges:  btree.NewBTreeGOptions(func(a, b elementRange) bool { return a.start < b.start }, options),
 	}
 }
 
 func (o *elementOverlay) clone() *elementOverlay {
-	return &elementOverlay{o.points.Copy(), o.deletedRanges.Copy(), o.memorySize}
+	return &elementOverlay{o.points.Copy(), o.deletedRanges.Copy(), o.absentRanges.Copy(), o.memorySize}
+}
+
+// getElementSize counts the bytes twice, because the flush copies them into a batch.
+func getElementSize(key string, value []byte) int {
+	return elementOverheadSize + 2*(len(key)+len(value))
 }
 
 func (o *elementOverlay) applyWrite(write *writeset.Write) {
-	// The flush copies the bytes once more, into a batch.
-	o.memorySize += elementOverheadSize + 2*(len(write.Key)+len(write.Value))
-	switch key := encodeElementKey(write.Key); write.Kind {
-	case writeset.PutElement:
-		o.points.Set(elementPoint{key, append([]byte{}, write.Value...)})
-	case writeset.DeleteElement:
-		o.points.Set(elementPoint{key, nil})
+	var replaced elementPoint
+	var hasReplaced bool
+	key := encodeElementKey(write.Key)
+	addedSize := getElementSize(key, write.Value)
+	switch {
+	case write.Kind == writeset.PutElement:
+		replaced, hasReplaced = o.points.Set(elementPoint{key, append([]byte{}, write.Value...)})
+	case write.Kind == writeset.DeleteElement && o.isAbsentBelow(key, key):
+		replaced, hasReplaced = o.points.Delete(elementPoint{key: key})
+		addedSize = 0
+	case write.Kind == writeset.DeleteElement:
+		replaced, hasReplaced = o.points.Set(elementPoint{key, nil})
 	default:
 		if end := encodeElementKey(write.Value); key < end {
 			o.deleteRange(elementRange{key, end})
 		}
+	}
+	if o.memorySize += addedSize; hasReplaced {
+		o.memorySize -= getElementSize(key, replaced.value)
 	}
 }
 
@@ -139,7 +155,7 @@ func (l elementLayer) getElement(key string, buffer []byte) ([]byte, bool, error
 	if point, found := l.points.Get(elementPoint{key: key}); found {
 		return append(buffer, point.value...), point.value != nil, nil
 	}
-	if len(l.findDeletedRanges(elementRange{key, key + "\x00"})) > 0 {
+	if l.isAbsentBelow(key, key) || len(l.findDeletedRanges(elementRange{key, key + "\x00"})) > 0 {
 		return buffer, false, nil
 	}
 	return l.below.getElement(key, buffer)
@@ -167,6 +183,9 @@ func (l elementLayer) iterateElements(bounds elementRange, scan *elementScan, vi
 		return visit(key, value)
 	}
 	for _, visible := range l.findVisibleRanges(bounds, scan.isReverse) {
+		if l.isAbsentBelow(visible.start, visible.end) {
+			continue
+		}
 		if isComplete, err := l.below.iterateElements(visible, scan, visitBelow); !isComplete || err != nil {
 			return false, err
 		}

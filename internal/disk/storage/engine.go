@@ -44,11 +44,12 @@ type Engine struct {
 	// flushWaiterCount is the number of goroutines that wait for a flush.
 	flushWaiterCount atomic.Int32
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
-	applyRate    atomic.Int64
-	manifestSize atomic.Int64
-	stallTime    atomic.Int64
-	cacheWorkDue wakeup.Signal
-	gaps         chan elementGaps
+	applyRate     atomic.Int64
+	manifestSize  atomic.Int64
+	stallTime     atomic.Int64
+	cacheWorkDue  wakeup.Signal
+	gaps          chan elementGaps
+	absenceProbes chan absenceProbe
 
 	// unchangedExports has the directories of Export that no repair has followed as its keys.
 	unchangedExports sync.Map
@@ -76,7 +77,7 @@ type Engine struct {
 
 func newEngine(options Options) *Engine {
 	e := &Engine{options: options.withDefaults(), cacheWorkDue: wakeup.New(), commitLock: make(chan struct{}, 1)}
-	e.gaps = make(chan elementGaps, gapQueueLength)
+	e.gaps, e.absenceProbes = make(chan elementGaps, gapQueueLength), make(chan absenceProbe, absenceQueueLength)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.spaceWaiter.FS, e.spaceWaiter.Logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
 	e.spaceWaiter.ObserveFailure = e.options.ObserveOutOfSpace

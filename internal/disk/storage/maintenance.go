@@ -6,7 +6,7 @@ import (
 	"example.com/cascade/internal/disk/storage/offheap"
 )
 
-// runMaintenance flushes old writes, sizes and refills the cache, and covers gaps among elements until the engine stops.
+// runMaintenance flushes old writes, sizes and refills the cache, and finds the ranges without elements, until the engine stops.
 func (e *Engine) runMaintenance() error {
 	e.cacheWorkDue.Notify()
 	for {
@@ -23,6 +23,8 @@ func (e *Engine) runMaintenance() error {
 			if err := e.refillCache(); err != nil {
 				return err
 			}
+		case probe := <-e.absenceProbes:
+			e.probeAbsence(probe)
 		case gaps := <-e.gaps:
 			for _, gap := range gaps.ranges {
 				e.coverGap(gaps.table, gap)
