@@ -102,6 +102,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The replication log's format](log-format.md)
 - [The storage layout](storage-layout.md)
 - [Writes in hash order](memtable-overflow.md)
+- [Short-lived elements](short-lived-elements.md)
 - [Storing payments with time-ordered ids](time-ordered-storage.md)
 - [Digests, expiry and the repair of storage](expiry-and-repair.md)
 - [Stalls on the disk side, and cold accounts](storage-stalls.md)
@@ -161,6 +162,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Measurements
 
+- [64 shards that pay each other](many-shards.md)
 - [The load generator of the many-shard run](many-shard-generator.md)
 - [The baseline](baseline.md)
 - [Comparing with PostgreSQL, MySQL, Valkey and etcd](peer-comparison.md)
