@@ -57,7 +57,7 @@ Each machine had four nodes, of shards with three voters. Cores are those of a p
 | To all others | 1.13, 1.13, 1.16 | 23.2, 26.2, 23.3 | not measured | |
 
 **With 15 destinations a primary needs half as much again, and a payment takes 1.8 times as long.** A frame then has two entries for each channel, as it has with 63 destinations at 40,000/s. Each delivery is a message, a transaction and a receipt.
-The tunnel between these machines makes packets dearer than a real network does, and one generator served all 16 shards where the pairs had eight processes. Nothing was tried against it. Delaying deliveries would trade latency for cores.
+The tunnel between these machines makes packets dearer than a real network does, and one generator served all 16 shards where the pairs had eight processes. [The cost of many channels](many-channels.md) has what was done about it.
 
 The runs on 64 shards needed 16 generators, and I lost those to all shards twice. First the generators' concurrent `verify` commands kept replacing each other's checksums. Then they started up to 46 s apart, and overlapped the next run.
 In that run a primary took 0.95 core for 1,900 payments/s to all shards and 3,600 to one. I stopped the cluster with checks still running. Those that finished had passed.

@@ -40,20 +40,20 @@ A later series, on a busier machine, gave 51, 56 and 54 µs with medians of 83, 
   each connection would then carry data one way, and TCP would acknowledge it in packets of their own. A new primary also finds its streams open, because its peers keep them to all voters.
 - **Batches.** The executor only queues what a commit has completed. One goroutine then runs the dispatcher, and up to four write. Each stream had had a goroutine that woke for each message, and each call another.
   Turning tickets into replies moved there too. On two shards that lowered the executor's share of all processor time from 13.1 and 13.4% to 12.6, 12.3 and 11.9%.
-- **Turns.** A frame allows 24 small deliveries, or a third of the waiting channels if that is more. 63 channels thus make 8,000 rounds a second, and an entry waits about 2.5 ms longer. Up to 24 channels never wait.
+- **Turns.** A frame allows 24 small deliveries, or a third of the waiting channels if that is more. By arithmetic, 63 channels then make 8,000 rounds a second, and an entry waits about 2.5 ms longer. Up to 24 channels never wait.
 - **Slow receipts.** With three deliveries unanswered, a small one waits for a receipt, or a sixth of the time by which receipts are later than their best. Overload thus lowers the cost of a payment.
   A fixed limit on deliveries in flight would have added half a round trip on long links. The gain of this rule was counted in `TestSlowDestinationGetsFewerDeliveries`, and not timed.
 
 ## Wrong guesses, and what was left
 
-- I expected the system calls and CBOR to dominate. They were 15% and 5%, so a cheaper round could not be enough, and there had to be fewer.
+- I expected the system calls and the decoding of CBOR to dominate. They were 15% and 5%, so a cheaper round could not be enough, and there had to be fewer.
 - The first comparison showed no gain at all, because the peers had starved the machine and both builds batched by accident.
 - Reusing groups gains nothing that the benchmark can show, and I dropped it. A profile of 64 shards on separate machines then had 1.2% of a primary in those allocations, so it came back.
 - One transaction for all ready channels was not built. With the chunks in memory, all plain settlements are 6% of the executor, and a shared transaction would share its budget of steps among channels.
 - A peer's election still makes an idle shard commit twice, for the peer's epoch in each end. Under load those writes ride on ordinary ones. The first is also the fence between two restores of one backup, so it stays.
 - A payment between shards writes about 530 bytes of log against 217, without fee legs. A chunk for each frame and channel, and the destination's copy of the memo, are stored formats that repairs depend on. They were not changed.
 
-On 64 shards of five voters on separate machines, a build with all but the last two changes completed 21,000 payments/s a shard of the 40,000 offered, with fee legs and without a collapse.
+On 64 shards of five voters on separate machines, a build with the first two tables' changes, except for reused groups, completed 21,000 payments/s a shard of the 40,000 offered, with fee legs and without a collapse.
 The machines' processors were the limit, and streams and batches took 17% of a primary.
 
 ## A stalled shard, and a change of primary
