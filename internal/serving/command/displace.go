@@ -39,12 +39,17 @@ func decodeDisplaced(key, value []byte) (displacedEntry, error) {
 }
 
 func (e *execution) putMovedRoute(paymentKey []byte, route paymentRoute) {
+	e.primary.movedRoutes = mayBePresent
 	e.putElement(append([]byte{prefixMoved}, paymentKey...), appendRoute(nil, route))
 }
 
 // findRoute returns the present route of the payment whose record has recorded.
 func (e *execution) findRoute(paymentKey []byte, recorded paymentRoute) (paymentRoute, error) {
-	encoded, found, err := e.reader.GetElement(append([]byte{prefixMoved}, paymentKey...), nil)
+	var state *presence
+	if e.primary != nil {
+		state = &e.primary.movedRoutes
+	}
+	encoded, found, err := e.getRareElement(state, append([]byte{prefixMoved}, paymentKey...))
 	if err != nil || !found {
 		return recorded, err
 	}

@@ -9,9 +9,10 @@ import (
 
 const (
 	// The ids of consecutive transactions' groups are consecutive, so a group stays cached for groupCacheCapacity transactions.
-	groupCacheCapacity = 1 << 14
-	maxCachedLegsSize  = 1 << 10
-	maxSpareGroupCount = 1 << 10
+	groupCacheCapacity  = 1 << 17
+	maxCachedGroupCount = 1 << 14
+	maxCachedLegsSize   = 1 << 10
+	maxSpareGroupCount  = 1 << 10
 )
 
 // cachedGroup holds the elements of a group that this primary has started.
@@ -22,7 +23,7 @@ type cachedGroup struct {
 	legs channel.Entries
 }
 
-// groupCache is indexed by the remainder of a group's id. A newer group replaces an older one.
+// groupCache is indexed by the remainder of a group's id. A newer group replaces an older one, so those of a stuck channel cannot keep it full.
 type groupCache map[uint64]*cachedGroup
 
 // findCachedGroup returns nil if group is not cached. The transaction may change the result.
@@ -40,7 +41,7 @@ func (e *execution) findCachedGroup(group uint64) *cachedGroup {
 
 // cacheGroup follows the writes that start group.
 func (e *execution) cacheGroup(group uint64, progress groupProgress, legs []channel.Entry, legsSize int) {
-	if legsSize > maxCachedLegsSize {
+	if legsSize > maxCachedLegsSize || len(e.primary.groups) >= maxCachedGroupCount && e.primary.groups[group%groupCacheCapacity] == nil {
 		return
 	}
 	cached := e.groupBuffers.takeSpare()
@@ -101,11 +102,11 @@ const (
 	mayBePresent
 )
 
-// getRareElement is GetElement for a numbered key of the kind that state describes. The number 0 is not of that kind.
+// getRareElement is GetElement for a key of the kind that state describes. state is nil on a replica.
 func (e *execution) getRareElement(state *presence, key []byte) (value []byte, found bool, err error) {
-	if *state == presenceUnknown {
+	if state != nil && *state == presenceUnknown {
 		err := e.reader.IterateElements(key[:1], []byte{key[0] + 1}, false, func(key, _ []byte) bool {
-			found = [8]byte(key[1+channelIDSize:]) != [8]byte{}
+			found = key[0] != prefixVoid || [8]byte(key[1+channelIDSize:]) != [8]byte{} // That of newLastResentKey is no mark.
 			return !found
 		})
 		if err != nil {
@@ -115,7 +116,7 @@ func (e *execution) getRareElement(state *presence, key []byte) (value []byte, f
 			*state = mayBePresent
 		}
 	}
-	if *state == knownAbsent {
+	if state != nil && *state == knownAbsent {
 		return nil, false, nil
 	}
 	return e.reader.GetElement(key, nil)

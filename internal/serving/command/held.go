@@ -124,7 +124,7 @@ func decodeBlocked(value []byte) (blocked blockedAmount, err error) {
 }
 
 func (e *execution) countBlocked(route paymentRoute) (int, error) {
-	state := new(mayBePresent)
+	var state *presence
 	if e.primary != nil {
 		state = &e.primary.blockedRoutes
 	}

@@ -123,8 +123,8 @@ type primaryState struct {
 	// held caches the stored totals if hasHeld.
 	held    channel.Held
 	hasHeld bool
-	// voidMarks and blockedRoutes describe the elements with prefixVoid and prefixBlockedRoute.
-	voidMarks, blockedRoutes presence
+	// These describe the elements with prefixVoid, prefixBlockedRoute and prefixMoved.
+	voidMarks, blockedRoutes, movedRoutes presence
 	// unflushedSize is the result of GetUnflushedSize.
 	unflushedSize int
 	// storedRefusal is the result of GetStoredRefusal.

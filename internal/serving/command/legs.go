@@ -261,6 +261,9 @@ func (e *execution) findDeclinedLeg(commands []*Call, stored storedReply) error 
 // writeLegsReply answers an ATOMIC whose payments are all debited, with their present state. stored is its first reply.
 func (e *execution) writeLegsReply(call *Call, stored storedReply, isDuplicate bool) error {
 	commands := call.queued[call.conditionCount:]
+	if legCount, _ := call.CountLegs(); legCount == len(commands) {
+		stored.reply = nil
+	}
 	// One allocation holds the stored reply and the legs' keys.
 	size := len(stored.reply)
 	for _, command := range commands {

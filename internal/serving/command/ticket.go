@@ -62,7 +62,7 @@ func addSlotToken(tokens []SlotToken, added SlotToken) []SlotToken {
 
 // atomicReply is the reply of an ATOMIC with legs that leave its slot. It does not refer to the call.
 type atomicReply struct {
-	// stored is the array of the commands' replies, in which those legs are pending.
+	// stored is the array of the commands' replies, in which those legs are pending. It is empty if all commands are legs.
 	stored []byte
 	legs   []atomicLeg
 }
@@ -146,11 +146,16 @@ func (t *Ticket) writeAtomicReply(reply *resp.Writer, status string) {
 		reply.WriteArray(0)
 		return
 	}
-	elements, legs := resp.SplitArray(t.atomic.stored), t.atomic.legs
-	reply.WriteArray(len(elements))
-	for index, element := range elements {
+	var elements [][]byte
+	if len(t.atomic.stored) > 0 {
+		elements = resp.SplitArray(t.atomic.stored)
+	}
+	legs := t.atomic.legs
+	count := max(len(elements), len(legs))
+	reply.WriteArray(count)
+	for index := range count {
 		if len(legs) == 0 || legs[0].index != index {
-			reply.Buffer = append(reply.Buffer, element...)
+			reply.Buffer = append(reply.Buffer, elements[index]...)
 			continue
 		}
 		if creditToken := t.findCreditToken(legs[0].slot); legs[0].isCrossSlot {
