@@ -71,6 +71,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Payments between shards: one channel for each pair of shards](channels.md)
 - [Payments across a split](payments-across-splits.md)
 - [Only the debit may be refused](step-budget.md)
+- [The cost of a payment with a fee, and of a refund](cost-of-groups.md)
 - [Reconciling payments between shards](reconcile.md)
 - [Channels whose ends have settled different entries](diverged-channels.md)
 - [Who may read a channel's journal](journal-access.md)
