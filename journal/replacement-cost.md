@@ -43,6 +43,7 @@ The cores are saturated either way, so 87 to 98% of the payments between shards 
 
 - **2 ms for a channel was too little.** On 16 shards of five voters on separate machines, whose hosts withheld 15%, that build changed primaries 19 times in 15 s at 20,000 payments/s each. Handovers took 36 to 144 ms from the decision to the first commit,
   where the estimate was 30. Three began after a latency of 36 to 38 ms, and two on hosts with a stolen time of only 32 and 47 points, which [makes no payment late](stolen-time.md). Hence 5 ms, and the two rules for overdue commits and starved hosts.
+- **I left the channels' bookkeeping counted as load,** because on saturated cores the control elected as often. On separate machines it was [a loop of its own](bugs/bookkeeping-kept-an-idle-fleet-electing.md).
 - **The controller undid handovers.** In another such run one shard went to a starved host and back twice within 6 s. The moves there had no `primary_slow` event, so I infer the rebalancer. It now reads each voter's stolen time.
 - **A follower that had not reported counted as merely contended,** so a new primary on saturated cores began with 50 ms, and was deposed again. It now counts like the primary.
 - **Stolen time of the second best follower** gave 50 ms where one voter had a good host. The voters' timers then differed by more than the 6 ms between ranks, and a starved voter won. The best follower counts.
@@ -53,4 +54,3 @@ The cores are saturated either way, so 87 to 98% of the payments between shards 
 |---|---|
 | Lengthen the timeout after each needless election | It learns only after one election on every shard, and the stall run needs its elections. |
 | Take the cost from the primary's own commit latency | A slow link would raise its own limit, and keep its primary. |
-| Do not count a channel's bookkeeping as load | That spares idle shards only. The control within shards elected as often. |
