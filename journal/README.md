@@ -69,6 +69,8 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The change feed](change-feed.md)
 - [A write carries its identity and its conditions](write-contract.md)
 - [Payments between shards: one channel for each pair of shards](channels.md)
+- [The cost of many channels](many-channels.md)
+- [Why ok still takes three commits](third-commit.md)
 - [Payments across a split](payments-across-splits.md)
 - [Only the debit may be refused](step-budget.md)
 - [The cost of a payment with a fee, and of a refund](cost-of-groups.md)
