@@ -54,8 +54,6 @@ func (r *ReplicaRuntime) watchContention(ctx context.Context) error {
 		current := readSchedulingTimes()
 		if percent, previous = current.computeWaitPercent(previous, percent), current; time.Since(startedAt) >= startupDuration {
 			r.waitPercent.Store(int64(percent))
-		} else {
-			r.waitPercent.Store(int64(max(percent, election.MaxWaitPercent)))
 		}
 	}
 	return nil
