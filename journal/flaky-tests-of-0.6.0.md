@@ -15,7 +15,7 @@ A model traced each from its log, and repeated it on four shared cores.
 | `TestMixedVersionsFailOverAndRebuild`, `TestPaymentsRoleHasTransactionsThroughoutUpgrade` | At a load of 450 on 32 cores, `rolling-restart` refused rightly: two controllers were not ready for 15 s in one, and three voters did not acknowledge in the other. | None. |
 | `TestMoneyIsConservedIfVotersOfChildReturnAfterForcedFailoverOfSource`, `TestRepairPassesMovedAccountsAfterAnImposedFork` | At the same load, the `verify` of their setup found no working primary for 3 s, before any fault. | None. |
 | `TestRestoreRefusesChannelToOmittedShard` | At the same load, the refusal named the other direction of the channel. | The test already accepts both. |
-| `TestForcedFailoverCommitsWithVoterOfLostBranch` | `force-failover` refused because a node was opening its data directory. It tries for 3 s first. No log was kept, and 10 runs did not repeat it. | None. |
+| `TestForcedFailoverCommitsWithVoterOfLostBranch` | The end of the partition makes the old voters restart their replicas to fence themselves. `force-failover` waits 3 s for their logs, and then refuses rightly. With about 100 runnable threads a core, the restart took over 4 s. | The test repeats the command after that refusal alone, as the message advises. |
 | `TestSplitPaymentSeeds`, seed 16 | A second forced failover restored the writes that the first had discarded. A seed is deterministic, so this shows on every run of a commit or on none. | None here. |
 
 **A wrong guess.** Earlier failures of `TestIncident14NewParentHasPurgedLog` were blamed on a saturated disk or starved cores. This one needs neither: the plan must arrive within one round trip of the relay's refusal.

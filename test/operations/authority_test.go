@@ -252,7 +252,14 @@ func TestForcedFailoverCommitsWithVoterOfLostBranch(t *testing.T) {
 	h.check(h.Kill("s0-reader1", "s0-reader2", "s0-reader3"))
 	h.check(h.Heal())
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss --confirm-stopped east")
+	// The old voters restart their replicas to fence themselves. Meanwhile the command refuses, and says to wait.
+	for {
+		_, err := h.try("force-failover 0 --accept-data-loss --confirm-stopped east")
+		if err == nil || !strings.Contains(err.Error(), "is opening its data directory") {
+			h.check(err)
+			break
+		}
+	}
 	h.writeKey("later")
 	h.expectKey("kept")
 }
