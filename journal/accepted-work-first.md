@@ -19,7 +19,17 @@ varied from 35,000 to 90,000/s between runs, so the overload was 2 to 4 times. T
 Changes 1 and 2 were not measured apart on real processes. The 8 s are a single second with a p99 of 525 ms, long after the backlog had gone at 2 s. The 7 s were real: see 3.
 With that corrected, one run at about four times the capacity completed 42,000/s, and was normal after 2 s. So was one with 100 clients, at 34,000/s.
 In a ramp just before them, the shards had fallen behind at 40,000/s, and then completed 38,000 to 70,000/s.
-**That useful throughput stays above 80% is thus likely, but the machine was too unsteady to show it.**
+
+With all changes, `cascade bench many-shards --rate 2000 --overload-rate 14000 --overload-duration 12s --total-accounts 40000 --connections 1` ran on new clusters of that shape. It includes
+fees and refusals, and found every balance correct. The capacity is what a run of 4 s at 32,000/s completed just before, which is a lower bound.
+
+| Capacity (1/s) | Useful at 56,000/s | Share | Latency normal again after | Changes of primary |
+|---|---|---|---|---|
+| 28,100 | 25,300 | 90% | not within 5 s: the median was 177 ms after 1 s, and 80 ms after 4 s | 7 |
+| 19,600 | 20,400 | 104% | 1 s | 9 |
+| 15,400 | 16,500 | 107% | 1 s | 6 |
+
+The backlog grows for 3 to 4 s before the first refusals take effect, so the payments of an overload's first seconds can still take 13 s. Twelve nodes on two cores also still change their primaries.
 
 ### 1. Deliveries waited behind new requests
 
