@@ -12,12 +12,7 @@ import (
 // connectToFake returns a client of a new shard whose primary is voter1.
 func connectToFake(t *testing.T, options Options, handle routingtest.Handler) (*Client, *routingtest.Cluster) {
 	t.Helper()
-	return connectToShards(t, 1, options, handle)
-}
-
-func connectToShards(t *testing.T, shardCount int, options Options, handle routingtest.Handler) (*Client, *routingtest.Cluster) {
-	t.Helper()
-	cluster := routingtest.NewCluster(t.Context(), shardCount, func() routingtest.Handler {
+	cluster := routingtest.NewCluster(t.Context(), 1, func() routingtest.Handler {
 		return func(address string, command []string) string {
 			switch command[0] {
 			case "HELLO":

@@ -24,15 +24,7 @@ func (c *Client) executePayments(ctx context.Context, count int, buildCommand fu
 	for index := range requests {
 		requests[index].addCommand(buildCommand(index))
 	}
-	if limiter := c.findCreditLimiter(requests, buildCommand); limiter == nil {
-		c.executeUntil(ctx, deadline, requests)
-	} else if limiter.tryBegin(sentAt) {
-		defer limiter.end(&requests[0], sentAt)
-		c.executeUntil(ctx, deadline, requests)
-		limiter.endFirstAttempt()
-	} else {
-		requests[0].reply = wrapError(routing.DecodeReply(saturatedPayeeReply))
-	}
+	c.executeUntil(ctx, deadline, requests)
 	var pendingIndexes []int
 	for index := range requests {
 		if requests[index].isPending() {

@@ -30,7 +30,6 @@ type shard struct {
 	hasStreams  atomic.Bool
 	// creditThrottle paces the pending payments to the shard.
 	creditThrottle retryThrottle
-	creditLimiter  creditLimiter
 
 	mutex    sync.Mutex
 	failures map[string]failure // By address.
@@ -48,7 +47,6 @@ func (c *Client) getShard(index int) *shard {
 	existing, isFound := c.shards.Load(index)
 	if !isFound {
 		s := &shard{client: c, index: index, idleStreams: make(chan *routing.Stream, c.options.ConnectionCount), failures: map[string]failure{}}
-		s.creditLimiter.createdAt = time.Now()
 		s.getStreams = sync.OnceValue(s.openStreams)
 		existing, _ = c.shards.LoadOrStore(index, s)
 	}

@@ -13,18 +13,10 @@ type retryThrottle struct {
 	nextProbeAt time.Time
 }
 
-// findPayeeShard returns nil unless command is a payment with one payee.
-func (c *Client) findPayeeShard(command []string) *shard {
-	const toKeyIndex = 3
-	if command[0] != "TRANSFER" && command[0] != "CAPTURE" {
-		return nil
-	}
-	return c.getShard(c.ShardIndex(command[toKeyIndex]))
-}
-
 func (c *Client) getRetryThrottle(command []string) *retryThrottle {
-	if payee := c.findPayeeShard(command); payee != nil {
-		return &payee.creditThrottle
+	const toKeyIndex = 3
+	if command[0] == "TRANSFER" || command[0] == "CAPTURE" {
+		return &c.getShard(c.ShardIndex(command[toKeyIndex])).creditThrottle
 	}
 	return &c.transactionThrottle
 }
