@@ -83,3 +83,36 @@ func TestOutageEndsTheLimitOnTheBacklog(t *testing.T) {
 		t.Errorf("refused_count=%d while the node is silent, expected the requests to wait", m.refusedCount)
 	}
 }
+
+// runSlowCommits has a node that answers, once in each interval, every call that has waited for latency.
+func (m *backlogModel) runSlowCommits(duration, interval, latency time.Duration) (refusedCount int) {
+	for arrive, end := arriveAt(20), m.now+duration; m.now < end; {
+		m.run(interval, false, arrive)
+		for refusedCount += m.refusedCount; len(m.calledAt) > 0 && m.now-m.calledAt[0] >= latency; {
+			age := m.now - m.calledAt[0]
+			m.calledAt = m.calledAt[1:]
+			m.limiter.RecordReply(m.now, age, true, func() int { return len(m.calledAt) })
+		}
+	}
+	return refusedCount
+}
+
+func TestSlowCommitsAreNoOverload(t *testing.T) {
+	for _, interval := range []time.Duration{450 * time.Millisecond, 2 * time.Second} {
+		var m backlogModel
+		for latency := time.Second; latency <= 5*time.Second; latency += time.Second {
+			if refusedCount := m.runSlowCommits(4*time.Second, interval, latency); refusedCount > 0 {
+				t.Errorf("refused_count=%d at interval=%v and latency=%v, expected 0", refusedCount, interval, latency)
+			}
+		}
+	}
+}
+
+func TestLimitEndsIfRepliesStayLate(t *testing.T) {
+	var m backlogModel
+	m.run(10*time.Second, true, arriveAt(200))
+	m.runSlowCommits(maxCommitLatency+2*time.Second, 450*time.Millisecond, 2*time.Second)
+	if refusedCount := m.runSlowCommits(10*time.Second, 450*time.Millisecond, 2*time.Second); refusedCount > 0 {
+		t.Errorf("refused_count=%d, expected 0", refusedCount)
+	}
+}
