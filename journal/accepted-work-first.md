@@ -66,13 +66,15 @@ which exempts closed loops, bulk loads and the backlog of an outage. From then o
 - Refusing while the oldest request is late was rejected: at twice the capacity that alternates between 2 s of refusals and 2 s of none.
 - A limit of 250 ms would never end on a shard whose commits take longer than that.
 - The first version took 1 s without a reply for an outage. At four times the capacity a stream has such gaps, so some never found the overload. It is now 3 s.
+- Growth alone [took slow commits for an overload](bugs/slow-commits-taken-for-overload.md). The tables above precede that correction. After it, one run with 8 clients at 120,000/s and one with 100 at 80,000/s
+  completed 67,000 and 44,000/s, and were normal 2 s after the overload.
 
 ### 4. A saturated payee's shard
 
 If only the destination is saturated, its sources answer on time, and build up to 32 MiB of entries each. A node cannot delay one destination's payments, because a connection is ordered. Its refusal
-with `cause=channel` makes a stream number all its writes for 10 s. So the Go client keeps a second `BacklogLimiter` for each payee's shard. Against a modeled channel at twice its capacity for 30 s, the last
-payment ended 0.5 s after the load instead of 34 s, and the channel stayed busy. That was not run on real processes.
-It covers single `Transfer` and `Capture` calls. Batches, transactions and other libraries are bounded only by the 32 MiB.
+with `cause=channel` makes a stream number all its writes for 10 s. So the Go client got a second `BacklogLimiter` for each payee's shard (b89c5590). Against a modeled channel at twice its capacity for 30 s, the last
+payment ended 0.5 s after the load instead of 34 s, and the channel stayed busy. **It was removed again.** It has the fault that 3 describes last, and the retries of pending
+payments hide the bursts by which that is corrected. A source still admits payments for a saturated destination until the channel is full.
 
 ### 5. One expensive request trapped its connection
 

@@ -5,8 +5,8 @@
 **Cause.** A node refuses a request whose lease has expired in its queue with `TRYAGAIN`, and the client sent its whole backlog again. That backlog had no bound, and the node could not see it.
 Deliveries also waited behind new requests, and were refused after 1 s.
 
-**Fix.** Deliveries and settlements run first. The client bounds a growing backlog itself, for each connection and each payee's shard. [The design](../accepted-work-first.md) has the numbers.
+**Fix.** Deliveries and settlements run first. The client bounds a growing backlog itself. [The design](../accepted-work-first.md) has the numbers.
 
-**Tests.** `TestDeliveryRunsBeforeQueuedRequests`, `TestOverloadRefusesRequestsAndNoDelivery`, `TestLatencyIsNormalSoonAfterAnOverload`, `TestSaturatedPayeeShardGetsNoBacklog`.
+**Tests.** `TestDeliveryRunsBeforeQueuedRequests`, `TestOverloadRefusesRequestsAndNoDelivery`, `TestLatencyIsNormalSoonAfterAnOverload`.
 
 **Cost.** A program that starts calls faster than a shard ends them now gets `ErrOverloaded` sooner, where its calls used to wait.

@@ -86,7 +86,7 @@ func TestOutageEndsTheLimitOnTheBacklog(t *testing.T) {
 
 // runSlowCommits has a node that answers, once in each interval, every call that has waited for latency.
 func (m *backlogModel) runSlowCommits(duration, interval, latency time.Duration) (refusedCount int) {
-	for arrive, end := arriveAt(20), m.now+duration; m.now < end; {
+	for arrive, end := arriveAt(90), m.now+duration; m.now < end; {
 		m.run(interval, false, arrive)
 		for refusedCount += m.refusedCount; len(m.calledAt) > 0 && m.now-m.calledAt[0] >= latency; {
 			age := m.now - m.calledAt[0]
