@@ -30,6 +30,25 @@ The machine had 32 cores and was shared with other builds and tests. The runs al
 Only the cost of channels, then 46 ms and so below the 50, left 106 changes. The worst run with the estimates had 12, while compilers shared its cores and stalls exceeded 300 ms.
 The cores are saturated either way, so 87 to 98% of the payments between shards are late in both.
 
+With all of the rules below, two more runs had no change of primary. When the voters of one of the 24 shards were stopped for 5 s, on five cores, the other shards established 149 epochs without the estimates, and one with them.
+
+One shard of five voters on five cores and tmpfs, without TLS, took 10,000 payments/s. The runs are short, and the differences are within the noise of the shared machine:
+
+| | off | on |
+|---|---|---|
+| Three power losses: median gap; worst (ms) | 33; 38 | 30; 30 |
+| Two capped links and a lossy one, late (%) | 0.068 | 0.036 |
+| Stall run of 15 s with three seeds, late (%) | 0.67, 1.26, 1.21 | **1.93**, 0.83, 0.27 |
+
+To see what a longer timeout costs where stalls are real, six shards paid each other at 300/s each, while one host at a time stopped for 10 to 100 ms. The cost was fixed, and each column is one run of 15 s:
+
+| cost (ms) | 15 | 50 | 100 |
+|---|---|---|---|
+| Changes of primary | 91 | 38 | 0 |
+| Late (%); longest wait (ms) | 3.2; 207 | 2.4; 146 | 3.3; 126 |
+
+So with channels the short timeout hid no more stalls than waiting did. That supports a longer one, but does not locate its best value. **A real silent failure among 20 or more channels costs 85 ms more, and no run has weighed that.**
+
 ## Wrong guesses
 
 - **I first continued the old slope,** 25 ms for each unit of wait over running time, up to 300 ms. That ended the elections, but the ratio is no delay: threads that run for 30 µs reach a high one on a machine that works well.
@@ -45,6 +64,7 @@ The cores are saturated either way, so 87 to 98% of the payments between shards 
   where the estimate was 30. Three began after a latency of 36 to 38 ms, and two on hosts with a stolen time of only 32 and 47 points, which [makes no payment late](stolen-time.md). Hence 5 ms, and the two rules for overdue commits and starved hosts.
 - **I left the channels' bookkeeping counted as load,** because on saturated cores the control elected as often. On separate machines it was [a loop of its own](bugs/bookkeeping-kept-an-idle-fleet-electing.md).
 - **The controller undid handovers.** In another such run one shard went to a starved host and back twice within 6 s. The moves there had no `primary_slow` event, so I infer the rebalancer. It now reads each voter's stolen time.
+- **Overload in the first 10 s of a process** counted at first. A fault test then had a gap of 250 ms at the start of its cluster. The shared disk was slow at that time, so the cause is not established, but a start is a burst that says little, and it no longer counts.
 - **A follower that had not reported counted as merely contended,** so a new primary on saturated cores began with 50 ms, and was deposed again. It now counts like the primary.
 - **Stolen time of the second best follower** gave 50 ms where one voter had a good host. The voters' timers then differed by more than the 6 ms between ranks, and a starved voter won. The best follower counts.
 
