@@ -62,6 +62,8 @@ So with channels the short timeout hid no more stalls than waiting did. That sup
 
 - **2 ms for a channel was too little.** On 16 shards of five voters on separate machines, whose hosts withheld 15%, that build changed primaries 19 times in 15 s at 20,000 payments/s each. Handovers took 36 to 144 ms from the decision to the first commit,
   where the estimate was 30. Three began after a latency of 36 to 38 ms, and two on hosts with a stolen time of only 32 and 47 points, which [makes no payment late](stolen-time.md). Hence 5 ms, and the two rules for overdue commits and starved hosts.
+  That slows the failover of 5 to 8 shards, which 2 ms had left alone: eight now have a timeout of 35 ms. `TestFewChannelsDelayNoFailover` had 7 channels and a limit of 35 ms, and has 3 since then.
+  `TestSevenChannelsDelayFailoverOnlyByTheirCost` bounds the slower case at 65 ms.
 - **I left the channels' bookkeeping counted as load,** because on saturated cores the control elected as often. On separate machines it was [a loop of its own](bugs/bookkeeping-kept-an-idle-fleet-electing.md).
 - **The controller undid handovers.** In another such run one shard went to a starved host and back twice within 6 s. The moves there had no `primary_slow` event, so I infer the rebalancer. It now reads each voter's stolen time.
 - **Overload in the first 10 s of a process** counted at first. A fault test then had a gap of 250 ms at the start of its cluster. The shared disk was slow at that time, so the cause is not established, but a start is a burst that says little, and it no longer counts.

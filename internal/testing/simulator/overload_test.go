@@ -153,3 +153,13 @@ func TestFailureAmongStarvedVotersCostsNoLongTimeout(t *testing.T) {
 		s.expectWriteWithin(100 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+// The limit is that of TestFewChannelsDelayNoFailover, plus 20 ms of timeout and the 10 ms by which its ticks may be later.
+func TestSevenChannelsDelayFailoverOnlyByTheirCost(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.setChannelCount(7)
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(65 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
