@@ -17,12 +17,16 @@ type batcher struct {
 	// runCompletions gets the completions in the order of their addition, and returns what must follow the writes.
 	runCompletions func([]func()) (finished []func())
 
-	mutex       sync.Mutex
-	streams     []*stream
-	completions []func()
+	mutex   sync.Mutex
+	streams []*stream
+	// batches are in order. The first is the next to run, and the last takes additions.
+	batches []batch
 	// No batch starts while isHeld. isRunning is set while a goroutine is in runBatches.
 	isHeld, isRunning bool
 }
+
+// batch is completions, and the jobs that were added after them.
+type batch struct{ completions, jobs []func() }
 
 func (b *batcher) setHeld(isHeld bool) { b.update(func() { b.isHeld = isHeld }) }
 
@@ -30,10 +34,37 @@ func (b *batcher) setHeld(isHeld bool) { b.update(func() { b.isHeld = isHeld }) 
 func (b *batcher) addStream(added *stream) { b.update(func() { b.streams = append(b.streams, added) }) }
 
 func (b *batcher) addCompletion(added func()) {
-	b.update(func() { b.completions = append(b.completions, added) })
+	b.update(func() {
+		if len(b.batches) == 0 || len(b.batches[len(b.batches)-1].jobs) > 0 {
+			b.batches = append(b.batches, batch{})
+		}
+		last := &b.batches[len(b.batches)-1]
+		last.completions = append(last.completions, added)
+	})
 }
 
-func (b *batcher) hasBatch() bool { return !b.isHeld && len(b.streams)+len(b.completions) > 0 }
+// addJob takes one that runs after the earlier completions and their writes, and before any later completion.
+func (b *batcher) addJob(added func()) {
+	b.update(func() {
+		if len(b.batches) == 0 {
+			b.batches = append(b.batches, batch{})
+		}
+		last := &b.batches[len(b.batches)-1]
+		last.jobs = append(last.jobs, added)
+	})
+}
+
+func (b *batcher) takeBatch() (first batch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.batches) > 0 {
+		first = b.batches[0]
+		b.batches = slices.Delete(b.batches, 0, 1)
+	}
+	return first
+}
+
+func (b *batcher) hasBatch() bool { return !b.isHeld && len(b.streams)+len(b.batches) > 0 }
 
 func (b *batcher) update(change func()) {
 	b.mutex.Lock()
@@ -47,9 +78,11 @@ func (b *batcher) update(change func()) {
 func (b *batcher) runBatches() {
 	for hasBatch := true; hasBatch; {
 		var finished []func()
-		if completions := takeAll(&b.mutex, &b.completions); len(completions) > 0 {
-			finished = b.runCompletions(completions)
+		next := b.takeBatch()
+		if len(next.completions) > 0 {
+			finished = b.runCompletions(next.completions)
 		}
+		finished = append(finished, next.jobs...)
 		streams := takeAll(&b.mutex, &b.streams)
 		if len(streams) <= minWriterShare && len(finished) == 0 {
 			flushStreams(streams)

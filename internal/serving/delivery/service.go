@@ -283,9 +283,7 @@ func (s *Service) HandleEntries(epoch gtid.Epoch, entries []channel.Queued) {
 
 // Schedule runs job, which must not block, on another goroutine. That is after the dispatcher has got the
 // entries that have committed so far, and before it learns of any later settlement, so job may call Await.
-func (s *Service) Schedule(job func()) {
-	s.batcher.addCompletion(func() { s.finished = append(s.finished, job) })
-}
+func (s *Service) Schedule(job func()) { s.batcher.addJob(job) }
 
 // Await gives tickets the outcomes that are known within the credit timeout, and then calls onDone, which must not block.
 func (s *Service) Await(tickets []command.Ticket, onDone func()) {
