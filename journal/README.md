@@ -161,6 +161,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Review of the tests since 379ef473](review-of-tests-since-379ef473.md)
 - [Review of the changes since e13cca2d](review-since-e13cca2d.md)
 - [Review of the tests since 1ed5403f](review-since-1ed5403f.md)
+- [Review of the changes since 1260b2d9](review-since-1260b2d9.md)
 - [Tests that failed once during the work on 0.6.0](flaky-tests-of-0.6.0.md)
 
 ## Measurements
