@@ -32,6 +32,9 @@ func (p *pipeline) proposeLedgerClock() {
 		p.ledgerClockAt, p.ledgerClockErr = p.now, err
 		return
 	}
+	if hasStalled := p.ledgerClockAt.IsZero() && p.proposed != 0; hasStalled {
+		p.executeStoredPayments()
+	}
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
