@@ -36,8 +36,8 @@ Three alternating runs of 8 s each. The new build also has the changes to the ex
 | Refunds, 20,000/s | 96, 24, 35 | 15, 20, 23 | 55, 59, 59 | 49, 55, 47 |
 | Fee within the shard, 10,000/s | 8, 7, 726 | 5, 6, 6 | 123, 131, 133 | 108, 119, 111 |
 
-**Neither target is shown.** Offered 20,000 payments with a fee a second, the four cores completed 15,500, while the executor was busy for 42% of the time.
-They completed 40,000 refunds a second at a median of 33 ms, with 30% of the plain payments beside them late. Both need a run in which each node has its own cores.
+**Neither target is shown on these cores.** Offered 20,000 payments with a fee a second, the four cores completed 15,500, while the executor was busy for 42% of the time.
+They completed 40,000 refunds a second at a median of 33 ms, with 30% of the plain payments beside them late. On separate machines one channel completed all of 40,000 refunds a second, at a median of 25 ms. Payments with a fee have not been run alone there.
 
 A small `ATOMIC` had run at [55 to 60%](write-contract.md) of the rate of `MULTI`. In two runs of that benchmark, at a load average of 400, one with a `TRANSFER` made 45,000 and 53,000 a second against 52,000 and 57,000.
 One with two and an `HSET` made 20,000 and 27,000 against 28,000 and 39,000. In the profiles of payments with a fee, the lookup of the new request id in Pebble took 4 to 12 µs, which `MULTI` does not need.
