@@ -397,12 +397,20 @@ func (e *execution) takeHeldLeg(route paymentRoute, entry *channel.Entry) (isHel
 	if err != nil || index < 0 {
 		return false, err
 	}
-	progress, _, err := e.readGroup(entry.Group)
+	_, err = e.restoreRelease(route, entry)
+	return true, cmp.Or(err, e.deleteLegs(legs[index:index+1]))
+}
+
+// restoreRelease makes the group of entry, if it exists, await that restored credit at route.
+func (e *execution) restoreRelease(route paymentRoute, entry *channel.Entry) (found bool, err error) {
+	progress, found, err := e.readGroup(entry.Group)
+	if err != nil || !found {
+		return false, err
+	}
 	// Every destination had promised, whatever one that has lost its promise answers now.
 	progress.credits, progress.promises, progress.refusal = append(progress.credits, newAwaitedEntry(route, entry)), nil, legRefusal{}
-	var unpackErr error
-	progress.restoredLegs, unpackErr = entry.UnpackLegs()
+	progress.restoredLegs, err = entry.UnpackLegs()
 	e.putElement(newGroupKey(prefixWaitingGroup, entry.Group), nil)
 	e.putGroup(entry.Group, progress)
-	return true, cmp.Or(err, unpackErr, e.deleteLegs(legs[index:index+1]))
+	return true, err
 }

@@ -236,6 +236,11 @@ func (e *execution) restoreEntry(route paymentRoute, entry *channel.Entry, reaso
 			return false, err
 		}
 	}
+	if reason == 0 { // A released leg cannot be refunded.
+		if isAdopted, err := e.adoptReleasedLeg(route, entry); isAdopted || err != nil {
+			return false, err
+		}
+	}
 	return false, e.restoreDebit(route, entry)
 }
 
