@@ -1,7 +1,7 @@
 # Review of the changes since 1260b2d9
 
 **Problem.** The work on many shards added caches and concurrency to the path of a payment, and changed tests together with the product.
-The reviewer, a model that wrote none of it, read every change to an existing test, oracle, mutant and `.ci/run` from 1260b2d9 through 4b0561e7, and the riskier changes of the product since 39077dc4.
+The reviewer, a model that wrote none of it, read every change to an existing test, oracle, mutant and `.ci/run` from 1260b2d9 through 3f2a73bf, and the riskier changes of the product since 39077dc4.
 It ran one test of its own, and no seeds, mutants or tests on processes. It found no change that hid a loss or a wrong answer.
 
 Every test and mutant of 1260b2d9 still exists by name, and the text of each mutant occurs once in its file. No checker of the simulator changed.
@@ -47,6 +47,7 @@ The expected failures of fixed bugs became plain tests with their limits, or clo
 | Duplex streams | Each message checks that the peer is a voter of its shard, on dialed streams too. The compact messages fall back to CBOR for every field that they lack. |
 | Absent ranges of storage | A probe records one only while its memtable is active, and a flush changes no element below it. |
 | The shortened copy in an election | The other votes must win by themselves, and the log stays between theirs and the old primary's. |
+| Retries before the ledger's clock | Only a `TRANSFER` whose key has a record runs there, and none passes an earlier group of its stream. |
 | Release 0.5.0 | Packed legs, routes of requests, delayed refunds, rewinds and import blocks need format version 6. The id of a group is stored, and never computed again. |
 
 **A remainder.** A rewind removes a whole batch of the destination's journal, also the entries in it that both ends share, and does not first check that the source's journal still has those.
