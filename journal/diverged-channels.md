@@ -22,6 +22,7 @@ The simulator reached that in two ways, each after a change that only shifted it
 
 The audit finds the first difference by reading single entries of both journals, in doubling steps from the newest, since old ones expire. The destination repeats that search itself, and trusts no caller.
 It removes whole journal batches: a record for a part of one would show its credits in the feed again. So it may reverse a few entries that both ends share, which the replay then credits again.
+It first reads those from the source's journal, and refuses the rewind if they have expired ([a review's find](bugs/rewind-reverses-credits-that-cannot-be-replayed.md)).
 Each call names the position that it starts from, so a late one changes nothing after the replay. Records are immutable, so a count of rewinds is in the keys of later batches, which needs format version 6.
 
 ## What it does not repair

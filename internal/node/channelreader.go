@@ -56,7 +56,7 @@ func (h *Host) readOwnJournal(ctx context.Context, entries reconcile.Range) (bat
 		return err
 	})
 	if errors.Is(err, command.ErrJournalExpired) {
-		return nil, jsonhttp.Errorf(http.StatusConflict, "%v", err)
+		return nil, fmt.Errorf("%w: %w", jsonhttp.Errorf(http.StatusConflict, "shard=%d", h.spec.Shard), err)
 	}
 	return slices.DeleteFunc(batches, func(batch channel.Batch) bool { return batch.Previous.Number >= entries.Last }), err
 }

@@ -53,6 +53,9 @@ func (e *Entry) IsTakeover() bool { return e.Origin.Number != 0 }
 // ErrMalformed marks bytes that are no series of entries.
 var ErrMalformed = errors.New("decode channel entry: a field is truncated or out of range")
 
+// ErrJournalExpired means that payment_retention has removed a batch.
+var ErrJournalExpired = errors.New("the channel's journal has expired")
+
 // Append appends the encoding of e to buffer.
 func (e *Entry) Append(buffer []byte) []byte {
 	if buffer = append(buffer, byte(e.Kind)); e.IsTakeover() {

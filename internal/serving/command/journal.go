@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -21,7 +20,7 @@ import (
 //	       count of rejections, number and reason of each, entries
 
 // ErrJournalExpired means that payment_retention has removed a batch.
-var ErrJournalExpired = errors.New("the channel's journal has expired")
+var ErrJournalExpired = channel.ErrJournalExpired
 
 func newJournalKey(kind byte, id channel.ID, last uint64, timeMs int64) []byte {
 	var uuid []byte
