@@ -1,7 +1,7 @@
 # Review of the changes since 1260b2d9
 
 **Problem.** The work on many shards added caches and concurrency to the path of a payment, and changed tests together with the product.
-The reviewer, a model that wrote none of it, read every change to an existing test, oracle, mutant and `.ci/run` from 1260b2d9 through 3f2a73bf, and the riskier changes of the product since 39077dc4.
+The reviewer, a model that wrote none of it, read every change to an existing test, oracle, mutant and `.ci/run` from 1260b2d9 through d08d2b39, and the riskier changes of the product since 39077dc4.
 It ran one test of its own, and no seeds, mutants or tests on processes. It found no change that hid a loss or a wrong answer.
 
 Every test and mutant of 1260b2d9 still exists by name, and the text of each mutant occurs once in its file. No checker of the simulator changed.
@@ -12,6 +12,7 @@ Every test and mutant of 1260b2d9 still exists by name, and the text of each mut
 |---|---|---|
 | `TestFewChannelsDelayNoFailover` had 3 channels instead of 7 (a2001ebe) | The same commit raised the cost of a channel, and named neither the test nor the slower failover of 5 to 8 shards. | **A second test** has 7 channels, and [the journal](replacement-cost.md) has the cost. Its limit is 65 ms instead of 35: the product is slower there by design. |
 | `Schedule` ran a reply's job after all completions of a batch (ea9455f6) | A retry that committed with the settlement of its group missed that outcome, and answered `pending` after the credit timeout. | [**Fixed**](bugs/wait-registered-after-settlement.md), with the reviewer's failing test. |
+| A rewind removed whole batches of the destination's journal | It did not check that the source could replay the entries in them that both ends share. | [**Fixed**](bugs/rewind-reverses-credits-that-cannot-be-replayed.md): the repair refuses first. |
 
 ## Kept
 
@@ -49,6 +50,3 @@ The expected failures of fixed bugs became plain tests with their limits, or clo
 | The shortened copy in an election | The other votes must win by themselves, and the log stays between theirs and the old primary's. |
 | Retries before the ledger's clock | Only a `TRANSFER` whose key has a record runs there, and none passes an earlier group of its stream. |
 | Release 0.5.0 | Packed legs, routes of requests, delayed refunds, rewinds and import blocks need format version 6. The id of a group is stored, and never computed again. |
-
-**A remainder.** A rewind removes a whole batch of the destination's journal, also the entries in it that both ends share, and does not first check that the source's journal still has those.
-If that has expired within the batch, the replay cannot credit them again. It needs a divergence at the very edge of the retention. This rests on reading, and has no test.
