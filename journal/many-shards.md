@@ -32,7 +32,7 @@ Wrong guesses and failed runs:
 
 - The earlier ranking put elections first, and the cost of a payment last. With fee legs the order is the reverse: the executor saturated with hardly any election. The earlier runs had no fee legs.
 - I took a long phase "reply and link" for replies that waited in connection order. That build lacked a trace point, and the phase held the wait for the credit.
-- Six runs were lost because generators missed their start, and one because a script restarted the controllers early. Copying a build to the machines takes up to a minute.
+- Six runs were lost because generators missed their start, and three because a script restarted the controllers early. Copying a build to the machines takes up to a minute.
 - Release 0.5.0 and the overloaded runs outlasted the time that I gave their checks, so **their balances are unchecked**. The manual says which runs were checked.
 
 ## Where the time goes
@@ -96,7 +96,7 @@ The very slowest payments were those of two generators whose hosts withheld over
    A primary sends 128 MB/s instead of 52, and its machine up to 200,000 packets a second through a tunnel in user space. How much of that a real network would remove is not measured.
 2. **A payment takes [three commits](third-commit.md), and one with a fee [five](cost-of-groups.md).** At 10 ms each, nearly all are late, and the ratio to the control cannot reach 2.2.
 3. **One executor serves a shard.** It queued for 112 ms while it ran 0.67 core, or 20 µs a payment. I did not trace the other third of its time. Its profile is flat: no function has 10%.
-4. **63 channels have a fixed cost.** A primary took 2.3 cores at 20,000/s and 3.0 at 34,000/s. 16 shards complete 39,000/s each on the same kind of machines.
+4. **63 channels have a fixed cost.** A primary took 2.3 cores at 20,000/s and 3.0 at 34,000/s. On the same kind of machines, 16 shards complete 39,000/s each of 40,000, and 54,000 of 80,000.
 5. **The most popular payee.** With Zipf 0.99 over a million customers, its shard is party to 224,000 payments/s at the peak. Their median was 2.7 s, against 0.6 for all. The sources [keep debiting](accepted-work-first.md#4-a-saturated-payees-shard) for it.
 6. **The log has about 900 bytes for a payment,** against 320 within a shard. Fewer would help 1, 3 and every follower. That needs another encoding of entries, records and groups.
 
@@ -113,7 +113,7 @@ Not tried: profile-guided optimization, which would build every dependency twice
 Between shards, most are handovers and rebalancing. The control has the short timeout, which the hosts' stalls exceed. The price of the longer one showed at the loss of a zone: the median shard's longest write gap was 139 ms.
 The earlier fleet run, with payments within shards, had 82 ms. The two timeouts were not compared on the same machines with failures.
 
-In the run in which one shard stopped for 5 s, the median of the other payments stayed at 58 to 67 ms. That run had 24 changes of primary, against 8 in the one before it. Half came after the load had ended, and I did not trace them.
+In the run in which one shard stopped for 5 s, the median of the other payments stayed at 58 to 67 ms. That run had 24 changes of primary, against 8 in the one before it. Two thirds came after the load had ended, and I did not trace them.
 Its generator for the stopped shard was starved from the start, so it says nothing about the tail.
 
 ## Channels of release 0.5.0
