@@ -143,6 +143,8 @@ type Step struct {
 	Primary string     `json:"primary,omitempty"`
 	// StoreID is the shard's store identity when the step was planned. A recovery replaces it.
 	StoreID string `json:"store_id,omitempty"`
+	// UnconfirmedStoreID takes the place of StoreID in a recovery if nodes contradicted the record. It may only have been read too early.
+	UnconfirmedStoreID string `json:"unconfirmed_store_id,omitempty"`
 	// Successor is the planned primary, if the step changes it.
 	Successor string `json:"successor,omitempty"`
 	// Voters lists the voters that a move gives the shard in its new region, the relays last.

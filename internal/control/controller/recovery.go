@@ -67,14 +67,21 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	case isForced && !request.AcceptDataLoss && !request.DryRun:
 		return fmt.Errorf("acknowledged writes may be lost, which --dry-run previews: %w", planner.ErrConsentRequired)
 	}
-	if shard.IsStoreCurrent() {
-		step.StoreID = shard.Record.StoreID
-	}
+	recordStoreID(step, shard)
 	if err := shard.CheckNoRunningRecovery(); err != nil && !request.DryRun {
 		return err
 	}
 	_, err := c.buildRecovery(ctx, request, step, shard.RestoreFenceEvidence(""))
 	return cmp.Or(shard.CheckNoHiddenPrimary(), err)
+}
+
+// recordStoreID gives step the identity of the record that its recovery replaces.
+func recordStoreID(step *adminapi.Step, shard planner.Shard) {
+	if shard.IsStoreCurrent() {
+		step.StoreID = shard.Record.StoreID
+	} else {
+		step.UnconfirmedStoreID = shard.Record.StoreID
+	}
 }
 
 // buildRebuild plans the recovery of a working shard's record, and describes it in step.
@@ -215,7 +222,7 @@ func (t *task) checkNotRepeated(shard planner.Shard, storeID string) error {
 	switch hadRecord := t.step.StoreID != ""; {
 	case hadRecord && !shard.IsStoreCurrent(), shard.HasFollowerOf(storeID):
 		return errors.New("the store is an old copy, so this operation may already have ended; run `cascade recover-store`")
-	case shard.IsStoreCurrent() && shard.Record.StoreID != t.step.StoreID:
+	case shard.IsStoreCurrent() && shard.Record.StoreID != cmp.Or(t.step.StoreID, t.step.UnconfirmedStoreID):
 		return fmt.Errorf("%w: an overlapping recovery; repeat the command only if `cascade status` shows no primary", planner.ErrSuperseded)
 	case !hadRecord && t.request.AcceptDataLoss && t.startedAt.Before(t.createdAt):
 		// Without a record, no node sees a cancellation. A restore of the embedded store restarts every controller.
